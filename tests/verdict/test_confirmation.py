@@ -1,16 +1,19 @@
+from itertools import takewhile
+
 import numpy as np
 import pytest
 
 from gact.spec.experiment import ExperimentSpec
 from gact.spec.plugins.table import PluginsSpec
 from gact.spec.verdict import VerdictSpec
-from gact.verdict.confirmation import DifferenceTest, decide_difference
+from gact.verdict.confirmation import DifferenceTest, decide_difference, iterate_look_counts
 from gact.verdict.metrics import build_metrics
 from gact.verdict.results import HARMFUL_RESULTS, OPEN_RESULTS, PairValues
 
 METRICS = build_metrics(VerdictSpec(), ExperimentSpec())
 GAP = METRICS["max_commit_gap_ms"]
 LIMIT = 8
+LOOK_COUNTS = *takewhile(lambda count: count < 128, iterate_look_counts()), 128
 EQUAL, LOSS, GAIN, EXTREME = (2900, 2900), (5700, 2900), (2900, 5700), (30_000, 2900)
 
 
@@ -43,12 +46,16 @@ def decide_forks(values_ms, is_at_limit=False):
     return decide_difference(trials, DifferenceTest(GAP, selection, 1, is_at_limit, True))
 
 
-def follow_forks(values_ms):
-    """Nine of the 128 forks screen, and then their number doubles."""
+def count_followed_forks(values_ms):
+    """Nine of the 128 forks screen. Return the result, and the forks that it took."""
     if all(GAP.compute_excess(*values) <= 0 for values in values_ms[:9]):
-        return "immaterial"
-    results = (decide_forks(values_ms[:count], count == 128) for count in (16, 32, 64, 128))
-    return next((item for item in results if item not in OPEN_RESULTS), "open")
+        return "immaterial", 9
+    results = ((decide_forks(values_ms[:count], count == 128), count) for count in LOOK_COUNTS)
+    return next((item for item in results if item[0] not in OPEN_RESULTS), ("open", 128))
+
+
+def follow_forks(values_ms):
+    return count_followed_forks(values_ms)[0]
 
 
 @pytest.mark.parametrize(
@@ -80,8 +87,12 @@ def test_result_of_a_commit_gap(screened, pairs, expected):
 @pytest.mark.parametrize(
     ("forks", "is_at_limit", "expected"),
     [
-        ([EQUAL] * 14, False, "undecided"),
-        ([EQUAL] * 15, False, "cleared"),
+        ([EQUAL] * 10, False, "undecided"),
+        ([EQUAL] * 11, False, "cleared"),
+        ([LOSS, GAIN] * 3 + [GAIN] + [EQUAL] * 4, False, "undecided"),  # too few for that noise
+        ([LOSS, GAIN] * 6 + [GAIN] + [EQUAL] * 14, False, "cleared"),
+        ([EQUAL] * 11 + [LOSS] * 2 + [EQUAL] * 6, False, "cleared"),  # at the first look
+        ([EQUAL] * 11 + [LOSS] * 5 + [EQUAL] * 3, False, "undecided"),  # it was cleared too early
         ([GAIN, GAIN] + [EQUAL] * 13, False, "cleared"),
         ([LOSS] + [EQUAL] * 14, False, "undecided"),
         ([LOSS] + [EQUAL] * 30, False, "cleared"),
@@ -122,6 +133,21 @@ def test_extreme_values_are_never_cleared_and_several_are_a_harm(count, expected
 
 def test_two_losing_pairs_and_no_gain_are_not_cleared():
     assert decide_values("max_commit_gap_ms", LOSS, [EQUAL] * 7 + [LOSS]) == "undecided"
+
+
+def test_losing_pairs_are_cleared_if_a_control_is_as_bad():
+    pairs = [LOSS, EQUAL, EQUAL, EQUAL]
+    assert decide_values("max_commit_gap_ms", LOSS, [*pairs, EQUAL]) == "undecided"
+    assert decide_values("max_commit_gap_ms", LOSS, [*pairs, (5500, 5500)]) == "cleared"
+    assert decide_values("max_commit_gap_ms", LOSS, [(5500, 5500), *[LOSS] * 4]) == "undecided"
+
+
+def test_noise_of_both_signs_takes_few_forks_and_hides_no_frequent_loss():
+    generator, shape = np.random.default_rng(1), (300, 128, 2)
+    gaps_ms = 900 + 2500 * (generator.random(shape) < 0.2)
+    assert np.mean([count for _, count in map(count_followed_forks, gaps_ms.tolist())]) < 30
+    gaps_ms[..., 0] += 2800 * (generator.random(shape[:2]) < 0.5)
+    assert np.isin(list(map(follow_forks, gaps_ms.tolist())), HARMFUL_RESULTS).mean() >= 0.97
 
 
 def test_lower_count_is_the_worse_one():

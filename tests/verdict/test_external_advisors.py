@@ -65,7 +65,7 @@ def test_later_trials_run_the_copy_of_the_advisor_that_the_first_run_used(tmp_pa
     spec = load_experiment(path, overrides if has_forks else overrides | {"simulator.forks": []})
     verdict = run_experiment(spec, tmp_path / "output", "sim", report_progress=edit_model)
     gap = next(x for x in verdict.differences if x.metric == "max_commit_gap_ms" and x.episode_s)
-    assert (verdict.fork_pair_count >= 16, verdict.replicate_count > 0) == (
+    assert (verdict.fork_pair_count >= 12, verdict.replicate_count > 0) == (
         has_forks,
         not has_forks,
     )

@@ -161,7 +161,7 @@ def test_raised_latency_is_cleared_by_two_pairs_without_a_fault(directory, runs)
 def test_difference_that_no_pair_repeats_is_cleared_and_listed(directory, runs):
     simulate_hidden_fault(directory / "advised", SHORT_STALL)
     assert complete_trials(directory, SPEC) == PairRequest(
-        1, 8, SPEC.duration_s, advisor_seed=SPEC.seed
+        1, 8, SPEC.duration_s, advisor_seed=SPEC.seed, likely_count=2
     )
     undecided = write_verdict(directory)
     assert undecided.liveness == "inconclusive"

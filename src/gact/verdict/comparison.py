@@ -15,7 +15,7 @@ from gact.verdict.measurements import (
     Statistics,
     identify_statistic,
     iterate_statistics,
-    measure_phase_stall_ms,
+    measure_chance_stall_ms,
 )
 from gact.verdict.metrics import build_metrics
 from gact.verdict.pairs import PairDurations
@@ -25,7 +25,7 @@ from gact.verdict.summary import ArmSummary
 Pair = tuple[ArmSummary, ArmSummary]  # advised, control
 
 # Any stall that happens to meet a recovery, or a block that only some nodes have, sets these.
-_STALL_SAMPLING_METRICS = (*RECOVERY_METRICS, "max_node_lag_ms")
+_STALL_SAMPLING_METRICS = (*RECOVERY_METRICS, "max_commit_gap_ms", "max_node_lag_ms")
 
 
 class ForkGroup(NamedTuple):
@@ -104,7 +104,7 @@ class Comparison:
         item = trials[0].item
         if key.metric in _STALL_SAMPLING_METRICS or item.episode_s:
             controls = (self.pairs[index][1] for index in {x.pair_index for x in trials})
-            values += [measure_phase_stall_ms(arm, item.window_s[0]) for arm in controls]
+            values += [measure_chance_stall_ms(arm, item.window_s[0]) for arm in controls]
         return values
 
     def _select_forks(self, index: int) -> ArmSummary:

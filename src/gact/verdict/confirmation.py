@@ -1,7 +1,8 @@
-"""Decides whether a difference is a harm. journal/episodes.md has the error rates."""
+"""Decides whether a difference is a harm. journal/sequential-trials.md has the error rates."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
+from itertools import takewhile
 from math import comb, log, sqrt
 from statistics import fmean, stdev
 from typing import NamedTuple
@@ -13,7 +14,8 @@ MIN_PAIR_COUNT = 2
 # Stalls last whole numbers of views, so pairs can agree exactly by chance, which a t test takes
 # for certainty. The screening pair and this many others do so with a probability below 0.1%.
 MIN_HARM_PAIR_COUNT = 4
-MIN_FORK_COUNT = 16  # a loss in a quarter of the trials passes them with 1%
+MIN_FORK_COUNT = 12  # at the first look; a loss that all of them have is confirmed there
+_MIN_ADDED_FORK_COUNT = 8  # each look costs a job that restores a checkpoint
 # Of a false confirmation by one test. It is divided among the screened differences.
 _FORK_HARM_PROBABILITY, _EARLY_HARM_PROBABILITY, _FINAL_HARM_PROBABILITY = 0.002, 0.001, 0.01
 _PAIR_SIGN_PROBABILITY = 0.02  # six pairs have more losses than gains, and none has fewer
@@ -22,8 +24,10 @@ _CLEARING_PROBABILITY = 0.1  # that one test clears a mean that is exactly at it
 # intermittent harm, so two losses and no gain suffice.
 FORK_SURPLUS_PROBABILITY, PAIR_SURPLUS_PROBABILITY = 0.05, 0.26
 # Before the last trial, a difference is cleared only if its losses are about balanced by gains.
-_MAX_EARLY_SURPLUS_FRACTION, _MAX_EARLY_LOSS_RATIO = 0.15, 1.5  # of forks, and of pairs
-_OUTLIER_RATIO, _EXTREME_RATIO = 2, 5
+_MAX_SURPLUS_FRACTION = 0.2  # of the forks; the surplus's upper bound must be below it
+_FORK_LOSS_RATIO, _PAIR_LOSS_RATIO = 1.25, 1.5  # the losses that one gain balances
+_FORKS_PER_UNBALANCED_LOSS = 16
+_ORDINARY_RATIO, _OUTLIER_RATIO, _EXTREME_RATIO = 1.1, 2, 5  # to the worst control
 _MIN_EXTREME_COUNT, _MIN_EXTREME_PAIR_COUNT = 4, 3
 
 
@@ -52,6 +56,14 @@ def decide_difference(trials: Sequence[PairValues], test: DifferenceTest) -> Dif
     if not (_do_forks_clear if test.uses_forks else _do_pairs_clear)(trials, test):
         return "undecided"
     return "outlier" if extremes or has_outlier(trials, test) else "cleared"
+
+
+def iterate_look_counts() -> Iterator[int]:
+    """Yield the numbers of forks at which a difference is tested. They grow by about a third."""
+    count = MIN_FORK_COUNT
+    while True:
+        yield count
+        count += max(_MIN_ADDED_FORK_COUNT, count // 3)
 
 
 def do_forks_lose(trials: Sequence[PairValues], test: DifferenceTest) -> bool:
@@ -90,6 +102,13 @@ def has_outlier(trials: Sequence[PairValues], test: DifferenceTest) -> bool:
     return (
         metric.is_worse(test.selection.advised, worst * _OUTLIER_RATIO**metric.sign)
         and metric.compute_excess(test.selection.advised, worst) > 0
+    )
+
+
+def is_value_ordinary(value: float, worst_control: float, metric: Metric) -> bool:
+    """Return whether a control is about as bad as the advised `value`."""
+    return metric.compute_excess(value, worst_control) <= 0 and not metric.is_worse(
+        value, worst_control * _ORDINARY_RATIO**metric.sign
     )
 
 
@@ -142,42 +161,66 @@ def _do_pairs_lose(trials: Sequence[PairValues], test: DifferenceTest) -> bool:
 
 
 def _do_forks_clear(trials: Sequence[PairValues], test: DifferenceTest) -> bool:
-    """A mean below the threshold can hide a loss that many trials have.
+    """An earlier look's decision stands, unless the forks since then contradict it.
 
-    The sign test omits the selection. The bounds include it, which errs against clearing.
+    A mean below the threshold can hide a loss that many trials have. The sign test omits the
+    selection. The bounds include it, which errs against clearing.
     """
     own, metric = list_own_trials(trials, test), test.metric
+    excesses = [metric.compute_excess(item.advised, item.control) for item in own]
     loss_count, gain_count = count_signs(own, metric)
-    signs = [1] * loss_count + [-1] * gain_count + [0] * (len(own) - loss_count - gain_count)
+    if (
+        fmean(excesses) > 0
+        or compute_sign_probability(loss_count - 1, gain_count) < FORK_SURPLUS_PROBABILITY
+    ):
+        return False
+    if test.is_at_limit and is_mean_immaterial(excesses):
+        return True
+    run_count = sum(item.draw_index is None for item in own)
+    counts = (run_count + count for count in iterate_look_counts())
+    return any(
+        _are_losses_balanced(own[:count], metric) and is_mean_immaterial(excesses[:count])
+        for count in (*takewhile(lambda x: x < len(own), counts), len(own))
+        if count >= max(MIN_FORK_COUNT, own.index(test.selection) + 1)
+    )
+
+
+def _are_losses_balanced(trials: Sequence[PairValues], metric: Metric) -> bool:
+    """The bound decides if both signs are frequent, and the count if only losses occur."""
+    loss_count, gain_count = count_signs(trials, metric)
+    signs = [1] * loss_count + [-1] * gain_count + [0] * (len(trials) - loss_count - gain_count)
+    unbalanced_count = loss_count - _FORK_LOSS_RATIO * gain_count
     return (
-        is_mean_immaterial([metric.compute_excess(x.advised, x.control) for x in own])
-        and compute_sign_probability(loss_count - 1, gain_count) >= FORK_SURPLUS_PROBABILITY
-        and (
-            test.is_at_limit
-            or (
-                len(own) >= MIN_FORK_COUNT
-                and compute_mean_bounds(signs, _CLEARING_PROBABILITY)[1]
-                < _MAX_EARLY_SURPLUS_FRACTION
-            )
-        )
+        unbalanced_count <= max(1, len(trials) / _FORKS_PER_UNBALANCED_LOSS)
+        and compute_mean_bounds(signs, _CLEARING_PROBABILITY)[1] < _MAX_SURPLUS_FRACTION
     )
 
 
 def _do_pairs_clear(trials: Sequence[PairValues], test: DifferenceTest) -> bool:
-    """An earlier pair's decision stands, unless the pairs since then contradict it."""
+    """An earlier pair's decision stands, unless the pairs since then contradict it.
+
+    A few losses suggest an intermittent harm, unless some control is as bad as each of them.
+    """
     metric, groups = test.metric, _group_trials(trials)
     others = [group for group in groups if group[0].index != test.selection.index]
     excesses = [metric.compute_excess(*metric.average_pairs(group)) for group in others]
+    worst = _find_worst_control(trials, metric, ())
+    is_ordinary = all(
+        is_value_ordinary(item.advised, worst, metric)
+        for item in trials
+        if metric.compute_excess(item.advised, item.control) > 0
+    )
+    min_probability = FORK_SURPLUS_PROBABILITY if is_ordinary else PAIR_SURPLUS_PROBABILITY
     if (
         not _group_later_trials(trials, test)
         or fmean(excesses) > 0
-        or compute_sign_probability(*_count_pair_signs(groups, metric)) < PAIR_SURPLUS_PROBABILITY
+        or compute_sign_probability(*_count_pair_signs(groups, metric)) < min_probability
     ):
         return False
     for count in range(MIN_PAIR_COUNT, len(others) + 1):
         loss_count, gain_count = _count_pair_signs(others[:count], metric)
         is_last = test.is_at_limit and count == len(others)
-        is_balanced = loss_count <= _MAX_EARLY_LOSS_RATIO * gain_count
+        is_balanced = loss_count <= _PAIR_LOSS_RATIO * gain_count + is_ordinary
         if (is_balanced or is_last) and is_mean_immaterial(excesses[:count]):
             return True
     return False

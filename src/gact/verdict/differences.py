@@ -23,6 +23,7 @@ from gact.verdict.results import (
 )
 from gact.verdict.screening import Screening
 
+_FORKS_PER_PAIR = 16  # in the limit of a difference
 _STEADY_FORK_COUNT = 4  # of a later pair, if nearly all forks of the selection's pair lose
 _STEADY_LOSS_FRACTION, _MIN_MEASURED_FRACTION = 0.75, 0.25
 
@@ -168,7 +169,7 @@ class DifferenceTracker:
     def _plan_forks(
         self, values: list[PairValues], test: DifferenceTest, group: ForkGroup, is_independent: bool
     ) -> tuple[DifferenceTest, ForkCounts]:
-        """Double the forks of the selection's pair. If they may share an accident, use pairs."""
+        """Add a look at the selection's pair. If its forks may share an accident, use pairs."""
         comparison, own = self._comparison, confirmation.list_own_trials(values, test)
         count = comparison.fork_counts.get(group, 0)
         if count >= MIN_FORK_COUNT and len(own) < _MIN_MEASURED_FRACTION * count:
@@ -182,10 +183,11 @@ class DifferenceTracker:
             return test, dict.fromkeys(self._iterate_later_groups(group), count)
         screened_count = self._screening.fork_counts.get(group, 0)
         limit = max(
-            MIN_FORK_COUNT * self._max_pair_count, 2 * screened_count * bool(self._max_pair_count)
+            _FORKS_PER_PAIR * self._max_pair_count, 2 * screened_count * bool(self._max_pair_count)
         )
         test = test._replace(uses_forks=True, is_at_limit=count >= limit)
-        return test, {group: min(max(2 * count, MIN_FORK_COUNT), limit)}
+        next_count = next(x for x in confirmation.iterate_look_counts() if x > count)
+        return test, {group: min(next_count, limit)}
 
     def _iterate_later_groups(self, group: ForkGroup) -> Iterator[ForkGroup]:
         """Yield the same forks of each later pair that is long enough."""

@@ -9,9 +9,9 @@ from gact.arrays import FloatArray
 from gact.checks.checked_run import STALL_TIMEOUT_FRACTION
 from gact.faults.episodes import LEAD_IN_VIEW_COUNT, get_view_duration_s
 from gact.verdict.comparison import Comparison, Trial
+from gact.verdict.confirmation import is_value_ordinary
 from gact.verdict.measurements import StatisticKey
 
-_MAX_ORDINARY_RATIO = 1.1  # to the worst control
 _STALL_METRICS = ("max_commit_gap_ms", "latency_p999_ms")
 
 
@@ -110,5 +110,5 @@ def are_losses_ordinary(comparison: Comparison, pair_index: int) -> bool:
         for index, item, is_loss in trials if key.metric in _STALL_METRICS else ():
             if is_loss and index == pair_index and item.episode_s and item.draw_index is None:
                 worst = max(*(x.item.control for x in trials), *comparison.list_chance_values(key))
-                flags.append(item.advised <= _MAX_ORDINARY_RATIO * worst)
+                flags.append(is_value_ordinary(item.advised, worst, comparison.metrics[key.metric]))
     return bool(flags) and all(flags)

@@ -142,10 +142,15 @@ def compare_samples(
                 yield StatisticKey(metric, None, recovery.table, indexes), time, control_time.value
 
 
-def measure_phase_stall_ms(arm: ArmSummary, time_s: float) -> float:
-    """Return the longest commit gap with a quorum in the phase that contains `time_s`."""
+def measure_chance_stall_ms(arm: ArmSummary, time_s: float) -> float:
+    """Return the longest commit gap with a quorum in the phase that contains `time_s`.
+
+    A stall is rare in any one disturbance, so a disturbed phase gets that of all of them.
+    """
     phase = next(item for item in reversed(arm.phases) if item.start_s <= max(time_s, 0))
-    return max(arm.series["commit_gap_us"][phase.start_s : phase.end_s], default=0) / 1000
+    phases = [phase] if phase.is_quiet else [item for item in arm.phases if not item.is_quiet]
+    gaps_us = arm.series["commit_gap_us"]
+    return max(max(gaps_us[item.start_s : item.end_s], default=0) for item in phases) / 1000
 
 
 def _measure_arm(

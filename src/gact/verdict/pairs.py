@@ -25,7 +25,7 @@ class PairRequest(NamedTuple):
     max_count: int  # the verdict reads no pair beyond this one
     duration_s: float
     advisor_seed: int | None = None  # of an earlier loss that it repeats; None: a new one
-    likely_count: int = 0  # equal pairs up to this index will probably be needed
+    likely_count: int = 0  # the pairs up to this index will probably be needed, and be equal
 
 
 def list_pair_runs(

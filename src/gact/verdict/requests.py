@@ -2,20 +2,22 @@
 
 from collections import defaultdict
 from collections.abc import Sequence
+from math import ceil
 
 from msgspec.structs import replace
 
 from gact.evidence.forks import ForkId
 from gact.spec.simulator import ForksSpec
 from gact.verdict.comparison import Comparison, ForkCounts, ForkGroup
-from gact.verdict.confirmation import compute_sign_probability, count_signs
+from gact.verdict.confirmation import MIN_PAIR_COUNT, compute_sign_probability, count_signs
 from gact.verdict.differences import Decision
 from gact.verdict.locations import are_losses_ordinary
 from gact.verdict.pairs import PairRequest
 from gact.verdict.results import Dimension
 from gact.verdict.screening import Screening
 
-_MAX_EPISODE_COUNT = 2
+_MAX_EPISODE_COUNT = 4  # of a dimension at a time
+_LIKELY_HARM_PROBABILITY = 0.2  # of the sign test; an episode below it is followed alone
 
 
 def plan_forks_of_decisions(
@@ -42,10 +44,13 @@ def plan_forks_of_decisions(
         for item in decisions
     )
     totals, episodes = dict[ForkGroup, int](), defaultdict[Dimension, set[object]](set)
+    limits = dict[Dimension, int]()
     for decision in sorted(filter(list_totals, decisions), key=rank_decision):
         item, selected = decision.difference, episodes[decision.difference.dimension]
+        is_likely = rank_decision(decision)[1] < _LIKELY_HARM_PROBABILITY
+        limit = limits.setdefault(item.dimension, 1 if is_likely else _MAX_EPISODE_COUNT)
         key = item.episode_s, item.has_faulty_leader
-        if (key in selected or len(selected) < _MAX_EPISODE_COUNT) and (
+        if (key in selected or len(selected) < limit) and (
             decision.next_trials.can_forks_confirm or not is_pair_next
         ):
             selected.add(key)
@@ -79,7 +84,10 @@ def plan_pair(
     screening: Screening | None,
     decisions: Sequence[Decision],
 ) -> PairRequest | None:
-    """Return `request`, only as long as is needed, or None if no pair would help."""
+    """Return `request`, only as long as is needed, or None if no pair would help.
+
+    One pair decides nothing, so those of differences come in equal batches, which may run at once.
+    """
     spec, durations = comparison.spec, comparison.durations
     waiting = [item for item in decisions if item.next_trials.needs_pair]
     durations_s = [durations.get_duration_s(item.difference) for item in waiting]
@@ -98,6 +106,12 @@ def plan_pair(
         else:
             durations_s.append(spec.duration_s)
             likely_counts.append(0 if waiting else screening.run_count - 1)
+    elif waiting:
+        likely_counts.append(MIN_PAIR_COUNT * ceil(request.needed_count / MIN_PAIR_COUNT))
+        if (request.needed_count - 1) % MIN_PAIR_COUNT:
+            previous = comparison.pairs[-1][0].manifest.spec
+            durations_s.append(previous.duration_s)
+            seeds.append(previous.advisor.seed)
     if not durations_s:
         return None
     # A plug-in checker or metric may depend on any part of the schedule.

@@ -1,0 +1,48 @@
+# How many trials a difference gets
+
+## The problem
+
+On the [night](where-the-time-goes.md), 27,152 later forks and 222 replicate runs cost 60,780 CPU-s, and 21 of 400 verdicts were `inconclusive`. Two WAN
+scenarios had over half of the forks. Eight of their experiments, at 150 nodes and full load, were recorded with all their trials, and showed four causes.
+
+- **Noise of both signs.** At the onset of `withhold-payload`, the longest gap of a control's fork lies between 1.2 and 8.1 s. A quarter of the trials are material
+  losses by chance, and a quarter are gains. Clearing needed an upper bound of 15% on the surplus of losses, which takes about 60 such trials for each statistic.
+- **Real harms below the threshold of the mean.** `good` had 26 losses and 7 gains in 64 forks there, and 44 and 9 in 128 under packet loss. They take 50 to 100
+  trials under any rule that keeps its level.
+- **One stall in a long disturbance.** A gap of 3.6 s against 1.8 s, anywhere in 300 s, took up to eight pairs of 1,040 s each. The first control had been lucky,
+  and all four advisors shared it.
+- **Forks inside an outage.** They inherit each run's stalled view, so 16 of 16 lost by chance, and pairs of 1,560 s followed.
+
+I expected to remove the noise at its source, with random numbers keyed by view and node. The corpus speaks against it, so it was not built. With `eclipse`, which
+keeps the leaders, the arms' gaps already agree: 3.0 and 3.0 s, 3.2 and 3.6 s, 1.3 and 1.4 s. With `good` they do not, because it nominates other leaders, and the
+gap depends on which of them are faulty. No common draw removes that.
+
+## When to stop
+
+The rules ran on generated gaps, 5,000 times each, with five screened trials and two selected episodes. A *stall* adds 2.5 s to 0.9 s, in either arm. *Wide* noise is
+log-normal around 3 s, with the corpus's spread. A harm adds 2.8 s with probability p. A cell has the percentage confirmed, the percentage left open, and the mean
+number of further forks of a selected difference.
+
+| Early clearing | 6% stalls | 20% stalls | Wide | No noise, p = 0.25 | 20% stalls, p = 0.25 | Wide, p = 0.5 | Wide, 1.35 times |
+|---|---|---|---|---|---|---|---|
+| Before: surplus bound 15%, at 16, 32, 64 and 128 | 0.0 / 0 / 28 | 0.2 / 2 / 54 | 0.1 / 2 / 61 | 75 / 0 / 54 | 55 / 25 / 104 | 93 / 2 / 76 | 64 / 24 / 102 |
+| The same at 12, 20, 28, 37 and so on | 0.0 / 0 / 25 | 0.2 / 1 / 41 | 0.1 / 2 / 47 | 75 / 0 / 43 | 57 / 22 / 89 | 93 / 2 / 60 | 66 / 21 / 87 |
+| Bound 20%, and few unbalanced losses: **chosen** | 0.0 / 0 / 16 | 0.2 / 1 / 26 | 0.1 / 1 / 33 | 72 / 0 / 41 | 54 / 16 / 80 | 92 / 2 / 59 | 64 / 17 / 82 |
+| Bound 25%, and few unbalanced losses | 0.0 / 0 / 15 | 0.2 / 0 / 21 | 0.1 / 1 / 24 | 72 / 0 / 41 | 49 / 12 / 70 | 90 / 1 / 57 | 60 / 12 / 73 |
+| No bound, a surplus of at most one in 12 | 0.0 / 0 / 14 | 0.2 / 0 / 20 | 0.1 / 1 / 20 | 72 / 0 / 41 | 45 / 13 / 65 | 85 / 1 / 53 | 56 / 12 / 67 |
+
+The last rule takes a third of the forks, and I chose it first. On the corpus it cleared two real harms after 12 forks, at 4 losses to 4 gains and at 3 to 2. They
+later reached 26 to 7 and 14 to 2. The chosen rule confirms both at 49. **Half the forks is what equal detection allows; a third costs up to ten points of it.** The
+chosen rule also clears some harms that were left open before: 30% instead of 20% in the fifth column, of which the screening misses a part in both.
+
+The bound alone would clear two losses in 20 noiseless trials, and found p = 0.1 half as often. The count of unbalanced losses prevents that. The table has one in 12;
+the code has one in 16, which is stricter. An earlier look's clearing stands unless later forks contradict it, since the statistics of an episode share their forks.
+
+Rejected:
+
+- **One sign for all statistics of an episode.** `good` under packet loss has 44 to 9 in the latency and 3 to 10 in the gap, which would partly cancel.
+- **A t test of the magnitudes to confirm sooner.** It would turn a steady immaterial shift beside chance stalls into a harm.
+- **Clearing pairs without the mean's upper bound.** It cut wide noise from 5.2 to 3.7 pairs, but cleared 74% instead of 64% of a harm with p = 0.5.
+
+Pairs keep their bound. A few losing pairs no longer block clearing if some control is as bad as each of them, which changed no column by more than 0.7 points. A
+stall in a disturbance is no outlier if a control has one as long in any disturbance.
