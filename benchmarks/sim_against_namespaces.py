@@ -46,7 +46,9 @@ def offer_load(directory):
     directory = Path(directory)
     spec = load_experiment(directory / "experiment.toml")
     stop_us = round(1e6 * (spec.duration_s + _DRAIN_TIMEOUT_S))
-    run_load(spec, directory / "cluster", directory, time.time_ns() + _START_DELAY_NS, stop_us)
+    run_load(
+        spec, directory / "cluster", directory, lambda: time.time_ns() + _START_DELAY_NS, stop_us
+    )
 
 
 def run_live(table, directory):

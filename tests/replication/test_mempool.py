@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from gact.node.inputs import tabulate_submit
+from gact.node.inputs import tabulate_submits
 from gact.replication.mempool.requests import EMPTY_MEMPOOL
 from gact.replication.messages.clients import Refusal, Submit
 from gact.state.commands import SessionHead
@@ -42,7 +42,7 @@ def list_requests(mempool):
 
 def add_requests(mempool, session, requests, heads=NO_HEADS, acknowledged_sequence=0, now_us=0):
     submit = Submit(tuple(requests), 0, acknowledged_sequence, 0)
-    item, rows = tabulate_submit(CONTENT, session, submit), pack_heads(heads)
+    item, rows = tabulate_submits(CONTENT, [(session, submit)]), pack_heads(heads)
     return mempool.add_requests(NETWORK.shared, item.submits, item.requests, rows, rows, now_us)
 
 

@@ -3,6 +3,7 @@
 import copy
 import pickle
 import random
+from functools import partial
 
 import numpy as np
 import pytest
@@ -13,7 +14,7 @@ from gact.crypto.tokens import TokenScheme
 from gact.deferred import encode_deferred
 from gact.state import request_row
 from gact.state.commands import Commands, Request, SessionHead, build_request_statement
-from gact.state.content import count_path_bytes, get_root, list_paths
+from gact.state.content import get_root, list_paths
 from gact.state.heads import iterate_spans, pack_heads, summarize_payload, view_heads
 from gact.state.requests import describe_requests
 from tests.support.tables import CLUSTER_ID, EXACT, MODELLED, build_request
@@ -39,8 +40,11 @@ def find_forged_request(content, requests):
         statement = build_request_statement(CLUSTER_ID, request.digest)
         return SCHEME.verify(request.session, statement, request.signature)
 
+    def check_requests(items):
+        return next((index for index, item in enumerate(items) if not is_signed(item)), -1)
+
     table = content.tabulate_requests(requests)
-    return content.find_forged_request(table, np.arange(len(requests)), is_signed)
+    return content.find_forged_request(table, np.arange(len(requests)), check_requests)
 
 
 def iterate_bit_flips(data):
@@ -89,16 +93,34 @@ def test_modelled_digest_is_the_same_on_every_platform():
 
 @each_scheme
 @pytest.mark.parametrize("leaf_count", [1, 2, 3, 16, 21])
-def test_each_leaf_has_a_path_that_fits_no_other_leaf_or_index(content, leaf_count):
-    leaves = random.Random(leaf_count).randbytes(32 * leaf_count)
-    tree, indexes = content.build_tree(leaves), np.arange(leaf_count)
-    paths, root = list_paths(tree, leaf_count, indexes), get_root(tree)
-    assert len(paths) == leaf_count * count_path_bytes(leaf_count)
-    assert content.verify_paths(indexes, leaves, paths, root)
-    assert not content.verify_paths(indexes, leaves[:-1] + bytes([leaves[-1] ^ 1]), paths, root)
-    if leaf_count > 1:
-        assert not content.verify_paths(indexes ^ 1, leaves, paths, root)
-        assert not content.verify_paths(indexes, leaves, paths[:-1] + b"\xff", root)
+def test_paths_fit_no_other_leaf_index_or_sibling(content, leaf_count):
+    generator = random.Random(leaf_count)
+    leaves = np.frombuffer(generator.randbytes(32 * leaf_count), np.uint8).reshape(-1, 32)
+    tree = content.build_tree(leaves.tobytes())
+    for count in range(1, leaf_count + 1):
+        indexes = np.array(sorted(generator.sample(range(leaf_count), count)))
+        proven, paths = leaves[indexes].tobytes(), list_paths(tree, leaf_count, indexes)
+        verify_paths = partial(content.verify_paths, leaf_count, root=get_root(tree))
+        assert verify_paths(indexes, proven, paths)
+        for offset in range(0, len(proven), 32):
+            assert not verify_paths(indexes, flip_byte(proven, offset), paths)
+        altered = [flip_byte(paths, offset) for offset in range(0, len(paths), 32)]
+        altered += [paths + b"x", paths + bytes(32), *([paths[:-32], paths[:-1]] if paths else [])]
+        assert not any(verify_paths(indexes, proven, item) for item in altered)
+        for index in indexes[0], 64:  # a further leaf at a repeated index, or at none of the tree
+            assert not verify_paths(np.append(index, indexes), bytes(32) + proven, paths)
+        assert not verify_paths(indexes + 64, proven, paths)
+        if indexes[0]:
+            assert not verify_paths(indexes - 1, proven, paths)
+
+
+def test_paths_of_many_leaves_omit_the_nodes_that_those_determine():
+    tree = MODELLED.build_tree(bytes(32 * 4096))
+    assert len(list_paths(tree, 4096, np.arange(1024))) == 2 * 32
+
+
+def flip_byte(data, offset):
+    return data[:offset] + bytes([data[offset] ^ 1]) + data[offset + 1 :]
 
 
 @each_scheme

@@ -5,7 +5,12 @@
 """
 
 from gact.arrays import IntArray
-from gact.client.pacing import LIMIT_BLOCK_COUNT, MAX_SUBMIT_BYTES, MAX_UNSOLICITED_WEIGHT
+from gact.client.pacing import (
+    LIMIT_BLOCK_COUNT,
+    MAX_SUBMIT_BYTES,
+    MAX_UNSOLICITED_WEIGHT,
+    MIN_UNSOLICITED_DIVISOR,
+)
 from gact.client.session_row import (
     AHEAD_COUNT,
     AWAITED_COUNT,
@@ -135,14 +140,15 @@ def send_requests(
     leader: int,
     view: int,
     next_leaders: IntArray,
+    sends_all_ahead: int,
     submits: IntArray,
     deadline_us: IntArray,
 ) -> int:
     """Return the number of `submits`. Lower `deadline_us[0]` to each new timer.
 
     A session sends the requests within UNSOLICITED_BYTES, and offers the rest of LIMIT_BYTES.
-    The two `next_leaders` get the former too, in full submits only. Their connections are then past
-    slow start when the next view begins, and the backlog has already crossed them.
+    The two `next_leaders` get the former too, in full submits only unless `sends_all_ahead`. Their
+    connections are then past slow start when the next view begins, and have carried the backlog.
     """
     count = end = awaited_end = 0
     for session in range(session_count):
@@ -196,11 +202,11 @@ def send_requests(
             while node != NO_NODE and sessions[row + LINK_FREE_US] <= now_us + max_queued_us:
                 submit, index = count * submit_row.WIDTH, start + sessions[column]
                 _add_submit(sessions, session, heads, node, view, submits, submit)
-                submits[submit + submit_row.IS_CONTINUATION] = 1
+                submits[submit + submit_row.IS_CONTINUATION] = submit_row.AHEAD
                 index = _fill_submit(requests, index, unsolicited_stop, submits, submit)
-                if index >= unsolicited_stop:  # the submit is not full
-                    break
                 size_bytes = submits[submit + submit_row.SIZE_BYTES]
+                if index >= unsolicited_stop and not (sends_all_ahead and size_bytes):
+                    break  # the submit is not full
                 _occupy_link(sessions, row, now_us, bytes_per_s, size_bytes)
                 sessions[column], count = index - start, count + 1
     return count
@@ -281,6 +287,22 @@ def _update_limit(
     sessions[row + LIMIT_BYTES] = min(limit_bytes, max_bytes)
 
 
+def _update_unsolicited(
+    sessions: IntArray,
+    row: int,
+    session_count: int,
+    equal_bytes: int,
+    acknowledged_bytes: int,
+    block_share: float,
+) -> None:
+    """A session's part follows its share of the block. Only its own bytes justify a large one."""
+    shared_bytes = int(equal_bytes * max(block_share * session_count, 1))
+    doubled_bytes = min(2 * sessions[row + UNSOLICITED_BYTES], MAX_UNSOLICITED_WEIGHT * equal_bytes)
+    max_bytes = equal_bytes * session_count // MIN_UNSOLICITED_DIVISOR
+    own_bytes = min(LIMIT_BLOCK_COUNT * acknowledged_bytes, max_bytes)
+    sessions[row + UNSOLICITED_BYTES] = min(max(doubled_bytes, own_bytes), shared_bytes)
+
+
 def _restart_result_timer(sessions: IntArray, row: int, retry_us: int) -> None:
     sessions[row + RESULT_RETRY_US] = retry_us if sessions[row + AWAITED_COUNT] else NEVER
     sessions[row + RESULT_QUERY_COUNT] = 0
@@ -348,10 +370,10 @@ def acknowledge_requests(
                 for column in range(row + SENT_COUNT, row + NOMINEE_COUNT + 1):
                     sessions[column] = max(sessions[column] - count, 0)
                 sessions[row + HAS_UNSENT] |= sessions[row + OFFERED_COUNT] < end - start
-                weight = size_bytes * session_count / max(block_bytes, 1)
-                max_bytes = int(unsolicited_bytes * min(max(weight, 1), MAX_UNSOLICITED_WEIGHT))
-                doubled_bytes = 2 * sessions[row + UNSOLICITED_BYTES]
-                sessions[row + UNSOLICITED_BYTES] = min(doubled_bytes, max_bytes)
+                share = size_bytes / max(block_bytes, 1)
+                _update_unsolicited(
+                    sessions, row, session_count, unsolicited_bytes, size_bytes, share
+                )
                 sessions[row + WAITING_VIEW] = view
                 if sessions[row + RESULT_RETRY_US] == NEVER:
                     _restart_result_timer(sessions, row, retry_us)

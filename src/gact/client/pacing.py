@@ -20,8 +20,17 @@ MAX_COPY_BYTES = 2 << 20
 INITIAL_UNSOLICITED_BYTES = 4 << 20
 """What all sessions together send a node without a grant, until large blocks have committed."""
 
+GROUP_UNSOLICITED_BYTES = 64 << 10
+"""The least such part of a session in a group, whose links are as declared."""
+
+MANY_SESSION_COUNT = 256
+"""From this many on, a new leader would spend much of a round on one submit from each."""
+
 MAX_UNSOLICITED_WEIGHT = 2
 """A session with more than an equal part of the last block sends up to so many times as much."""
+
+MIN_UNSOLICITED_DIVISOR = 16
+"""Among many sessions, one whose requests are that large sends up to this part of the total."""
 
 MIN_UNSOLICITED_BYTES = 512
 """An offer, its grant and the receipt take as much."""
@@ -62,14 +71,19 @@ def compute_committable_bytes(config: ClusterConfig) -> int:
     return config.count_relayed_bytes(2 * config.base_timeout_us)
 
 
-def compute_unsolicited_bytes(config: ClusterConfig, block_bytes: int) -> int:
+def compute_unsolicited_bytes(
+    config: ClusterConfig, block_bytes: int, has_group: bool = False
+) -> int:
     """Return how much of its backlog a session sends a node without a grant, at equal shares.
 
     Votes wait behind these bytes, so those of all sessions take a quarter of the base timeout.
     The links may be slower than declared, but they have carried a block of `block_bytes`.
     """
     link_bytes = config.egress_bytes_per_s * config.base_timeout_us // 4_000_000
-    total_bytes = min(link_bytes, max(INITIAL_UNSOLICITED_BYTES, LIMIT_BLOCK_COUNT * block_bytes))
+    initial_bytes = max(
+        INITIAL_UNSOLICITED_BYTES, has_group * GROUP_UNSOLICITED_BYTES * config.session_count
+    )
+    total_bytes = min(link_bytes, max(initial_bytes, LIMIT_BLOCK_COUNT * block_bytes))
     return max(total_bytes // config.session_count, MIN_UNSOLICITED_BYTES)
 
 

@@ -3,7 +3,6 @@
 from gact.replication.messages.clients import Acknowledgement, ReadResults
 from gact.replication.shared import SharedWork
 from gact.state import head_row
-from gact.state.content import count_path_bytes
 from gact.state.heads import HEAD_BYTES, view_heads
 from gact.state.result_chains import verify_results
 
@@ -14,9 +13,9 @@ def verify_acknowledgement(shared: SharedWork, reply: Acknowledgement) -> bool:
     return (
         count > 0
         and not remainder
-        and len(reply.paths) == count * count_path_bytes(shared.config.session_count)
         and shared.protocol.is_valid_proof(shared.verifier, header, (reply.child, reply.child_qc))
         and content.verify_paths(
+            shared.config.session_count,
             view_heads(reply.heads)[:, head_row.SESSION].copy(),
             content.hash_heads(reply.heads),
             reply.paths,

@@ -16,6 +16,7 @@ from gact.client.leader_tracker import LeaderTracker
 from gact.client.load_tracker import LoadTracker
 from gact.client.outbox import Outbox
 from gact.client.pacing import (
+    MANY_SESSION_COUNT,
     MAX_COPY_BYTES,
     MIN_UNSOLICITED_BYTES,
     RETRY_BYTES_PER_S,
@@ -115,9 +116,9 @@ class Router:
         self._min_limit_bytes, self._max_limit_bytes = limits
         sessions.rows[:, session_row.LIMIT_BYTES] = initial_bytes
         self._block_bytes = 0  # the largest payload among the recent acknowledgements
-        sessions.rows[:, session_row.UNSOLICITED_BYTES] = compute_unsolicited_bytes(
-            shared.config, 0
-        )
+        self._has_group = bool((sessions.rows[:, session_row.GROUP] > 0).any())
+        self._sends_all_ahead = self._has_group and len(sessions.rows) >= MANY_SESSION_COUNT
+        sessions.rows[:, session_row.UNSOLICITED_BYTES] = self._compute_unsolicited_bytes()
         sessions.rows[:, session_row.COPY_COUNT] = 1
         sessions.rows[:, _UNSET_COLUMNS] = NEVER
         self._has_unsent = False  # a session's HAS_UNSENT may be set
@@ -261,7 +262,13 @@ class Router:
         times_us = now_us, now_us + self._retry_interval_us, self._refusal_delay_us
         link = self._bytes_per_s, tracker.leader, tracker.view
         count = kernels.send_requests(
-            *tables, *times_us, *link, self._next_leaders, submits, deadline_us
+            *tables,
+            *times_us,
+            *link,
+            self._next_leaders,
+            self._sends_all_ahead,
+            submits,
+            deadline_us,
         )
         self.deadline_us, self._has_unsent = deadline_us.item(), False
         return submits[:count]
@@ -284,7 +291,7 @@ class Router:
             resume_us += rows[:, session_row.BACKOFF_US] * turns // ranks[-1]
         # The last request that went ahead goes again, so a leader that has lost them refuses it.
         counts = rows[:, session_row.AHEAD_COUNTS] @ (self._next_leaders == self._tracker.leader)
-        self._resume_sending(rows, np.maximum(counts - 1, 0), resume_us)
+        self._resume_sending(rows, np.maximum(counts - (not self._sends_all_ahead), 0), resume_us)
         if self._load.active_count:
             self._advance_result_queries(now_us)
 
@@ -332,7 +339,7 @@ class Router:
             self._schedule_retry(now_us),
             self._min_limit_bytes,
             self._max_limit_bytes,
-            compute_unsolicited_bytes(self._shared.config, self._block_bytes),
+            self._compute_unsolicited_bytes(),
             reply.header.payload_bytes,
             tracker.view,
         )
@@ -478,6 +485,9 @@ class Router:
     def _compute_max_backoff_us(self) -> int:
         max_retry_us = compute_max_retry_us(self._shared.config, self._load.active_count)
         return max(max_retry_us - self._retry_interval_us, 0)
+
+    def _compute_unsolicited_bytes(self) -> int:
+        return compute_unsolicited_bytes(self._shared.config, self._block_bytes, self._has_group)
 
     def _schedule_retry(self, now_us: int) -> int:
         retry_us = now_us + self._retry_interval_us

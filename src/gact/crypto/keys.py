@@ -70,6 +70,9 @@ class PublicKeyScheme:
             return False
         return True
 
+    def get_signing_key(self, address: int) -> bytes | None:
+        return bytes(self._verify_keys[address]) if 0 <= address < len(self._verify_keys) else None
+
     def aggregate(self, shares: Iterable[bytes], /) -> bytes:
         return aggregate_shares(shares)
 

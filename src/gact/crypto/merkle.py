@@ -36,6 +36,23 @@ def compute_root(leaf: bytes, index: int, path: Sequence[bytes]) -> bytes | None
     return leaf
 
 
+def compute_common_root(
+    nodes: dict[int, bytes], level_count: int, siblings: Sequence[bytes]
+) -> bytes | None:
+    """`nodes` are leaves by ascending index. `siblings` are those that they lack, by level."""
+    unused = list(reversed(siblings))
+    if any(len(sibling) != DIGEST_BYTES for sibling in unused):
+        return None
+    for _ in range(level_count):
+        missing = [index ^ 1 for index in nodes if index ^ 1 not in nodes]
+        if len(missing) > len(unused):
+            return None
+        parents = dict.fromkeys([index >> 1 for index in nodes])
+        level = nodes | {index: unused.pop() for index in missing}
+        nodes = {item: _hash_children(level[2 * item], level[2 * item + 1]) for item in parents}
+    return None if unused or list(nodes) != [0] else nodes[0]
+
+
 @lru_cache(256)  # the paths of one tree overlap, and a leader builds its tree twice
 def _hash_children(left: bytes, right: bytes) -> bytes:
     return hash_fields("merkle", left, right)

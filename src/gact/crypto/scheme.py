@@ -4,6 +4,8 @@ from collections.abc import Iterable, Sequence
 from typing import Literal, Protocol
 
 MAX_SIGNATURE_BYTES = 256
+MIN_PARALLEL_COUNT = 32
+"""A live node checks this many signatures, or more, on several cores."""
 
 ContentHash = Literal["blake3", "modelled"]
 

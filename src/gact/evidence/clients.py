@@ -7,6 +7,7 @@ from pathlib import Path
 
 import numpy as np
 from msgspec import Struct, msgpack
+from msgspec.structs import replace
 
 from gact.arrays import IntArray
 from gact.crypto.scheme import ContentHash
@@ -157,7 +158,7 @@ class EvidenceWriter:
     ) -> None:
         fields = acknowledgements, results, expiries, signed_counts, stamps, self._content_hash
         frame = _Frame(*fields, has_value_pool=True, has_session_phases=True, has_long_chunks=True)
-        self._file.append_frame(bytes([FORMAT_VERSION]) + msgpack.encode(frame))
+        self._file.append_frame(_encode_frame(frame))
 
 
 class _Rows:
@@ -201,6 +202,23 @@ def read_client_evidence(run_directory: Path, session_count: int) -> ClientEvide
     sessions = list(map(SessionEvidence, acknowledgements, results, expiries, counts, stamps))
     model = _get_model(frames[0]) if frames else ()
     return ClientEvidence(sessions, signed_counts is not None, *model)
+
+
+def merge_client_evidence(source_directories: list[Path], run_directory: Path) -> None:
+    """Join the evidence of disjoint sessions. The result is complete if each source is."""
+    file, signed_counts = CompressedFrameWriter(get_evidence_path(run_directory)), []
+    for directory in source_directories:
+        for frame in _read_frames(get_evidence_path(directory)):
+            if frame.signed_counts is not None:
+                signed_counts.append(frame.signed_counts)
+                is_last = len(signed_counts) == len(source_directories)
+                counts = np.max(signed_counts, axis=0).tolist() if is_last else None
+                frame = replace(frame, signed_counts=counts)
+            file.append_frame(_encode_frame(frame))
+
+
+def _encode_frame(frame: _Frame) -> bytes:
+    return bytes([FORMAT_VERSION]) + msgpack.encode(frame)
 
 
 def _read_frames(path: Path) -> list[_Frame]:

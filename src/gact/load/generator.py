@@ -28,18 +28,23 @@ class LoadGenerator:
         shared: SharedWork,
         get_signer: Callable[[int], Signer],
         run_directory: Path,
+        shard: range | None = None,
     ) -> None:
+        """It offers the load of the sessions in `shard`, by default all."""
         config, load, workload = shared.config, spec.load, Workload(spec)
         population = workload.population
         self._evidence = MeteredEvidenceWriter(run_directory, spec, shared.scheme.content_hash)
-        regions = dict(enumerate(population.session_regions))
+        shard = shard or range(load.session_count)
+        regions = {session: population.session_regions[session] for session in shard}
         signers = {session: get_signer(config.node_count + session) for session in regions}
         # The sessions of a region share their replies. Joining a group takes all sessions' keys.
         statement = hash_fields("reply-group", config.cluster_id)
         secret = hash_fields("reply-group", [item.sign(statement) for item in signers.values()])
         groups = {key: 1 + int.from_bytes(secret[:7]) + region for key, region in regions.items()}
         self._sessions = Sessions(shared, signers, groups)
-        windows = [compute_window(spec, config, share) for share in population.session_shares]
+        windows = {
+            item: compute_window(spec, config, population.session_shares[item]) for item in shard
+        }
         timeout_us, retry_interval_us = load.timeout_ms * 1_000, load.retry_interval_ms * 1_000
         self._offers = Offers(workload, windows, timeout_us, self._evidence.handle_expiry)
         self._router = Router(shared, self._sessions, self._evidence, retry_interval_us)

@@ -2,7 +2,7 @@
 
 from bisect import bisect_left
 from collections import deque
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping
 from itertools import chain, islice, starmap
 from typing import TYPE_CHECKING, NamedTuple
 
@@ -151,7 +151,7 @@ class Offers:
     def __init__(
         self,
         workload: Workload,
-        windows: Sequence[Window],
+        windows: Mapping[int, Window],
         timeout_us: int,
         on_expiry: ExpiryHandler,
     ) -> None:
@@ -159,14 +159,15 @@ class Offers:
         self.blocked_count = 0  # of the sessions with a due request and a full window
         self._timeout_us = timeout_us
         self._on_expiry = on_expiry
-        self._schedules = [
-            _Schedules(workload, session, timeout_us) for session in range(len(windows))
-        ]
-        self._chunks = np.empty(len(windows), object)
-        self._cursors = np.zeros((len(windows), offer_row.WIDTH), np.int64)
-        self._cursors[:, offer_row.WINDOW_BYTES] = [window.size_bytes for window in windows]
-        self._cursors[:, offer_row.WINDOW_COUNT] = [window.request_count for window in windows]
-        for session, schedules in enumerate(self._schedules):
+        self._schedules = {
+            session: _Schedules(workload, session, timeout_us) for session in windows
+        }
+        self._chunks = np.empty(max(windows) + 1, object)
+        # The sessions of other processes have no requests here.
+        self._cursors = np.zeros((len(self._chunks), offer_row.WIDTH), np.int64)
+        for session, schedules in self._schedules.items():
+            self._cursors[session, offer_row.WINDOW_BYTES] = windows[session].size_bytes
+            self._cursors[session, offer_row.WINDOW_COUNT] = windows[session].request_count
             self._open_chunk(session, 0)
             if schedules.items:
                 self.next_due_us = min(self.next_due_us, schedules.items[0][0].due_us.item(0))

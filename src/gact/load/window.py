@@ -22,6 +22,8 @@ MIN_WINDOW_ROUND_COUNT = 5
 MIN_WINDOW_ROUND_TRIP_COUNT = 8
 """The same in round trips: a round takes up to two, and the client's messages take one."""
 
+_MAX_SPARSE_REQUEST_COUNT = 16
+
 
 class Window(Struct, frozen=True):
     """A session signs no further request while its unacknowledged requests reach either limit."""
@@ -52,5 +54,8 @@ def compute_window(spec: ExperimentSpec, config: ClusterConfig, share: float) ->
     request_count = max(
         WINDOW_REQUEST_COUNT * window_share, min_command_count / request_command_count
     )
+    # Random arrivals can give a session of a low rate a request in each interval.
+    interval_count = 2 * min_window_us / load.get_request_interval_us()
+    request_count = max(request_count, min(interval_count, _MAX_SPARSE_REQUEST_COUNT))
     size_bytes = min(size_bytes, 0.9 * config.session_quota_bytes)
     return Window(ceil(size_bytes), max(round(request_count), WINDOW_BLOCK_COUNT))

@@ -1,6 +1,7 @@
 """The inputs of a node's step function."""
 
 from collections.abc import Iterator
+from operator import itemgetter
 
 import numpy as np
 from msgspec import Struct
@@ -12,7 +13,7 @@ from gact.replication.mempool import submit_row
 from gact.replication.messages.clients import MAX_SUBMIT_REQUEST_COUNT, Submit
 from gact.replication.messages.unions import Message
 from gact.replication.records import RecoveredState
-from gact.state.commands import MAX_SEQUENCE
+from gact.state.commands import MAX_SEQUENCE, Request
 from gact.state.content import ContentScheme
 from gact.state.requests import RequestTable
 
@@ -51,12 +52,17 @@ class Submissions(Struct, frozen=True, eq=False):
             yield session, node, Submit(self.requests[first_index : first_index + count], *fields)
 
 
-def tabulate_submit(content: ContentScheme, session: int, submit: Submit) -> Submissions:
-    _, *fields = astuple(submit)
-    requests = submit.requests[:MAX_SUBMIT_REQUEST_COUNT]
-    row = [session, NO_NODE, 0, 0, len(requests)]
-    row += [min(max(field, 0), MAX_SEQUENCE) for field in fields]
-    return Submissions(np.array([row], np.int64), content.tabulate_requests(requests))
+def tabulate_submits(content: ContentScheme, submits: list[tuple[int, Submit]]) -> Submissions:
+    """`submits` follow their sessions. Those of one session keep their order."""
+    rows, requests = [], list[Request]()
+    for session, submit in sorted(submits, key=itemgetter(0)):
+        own_requests, *fields = astuple(submit)
+        if min(fields) < 0 or max(fields) > MAX_SEQUENCE:
+            fields = [min(max(field, 0), MAX_SEQUENCE) for field in fields]
+        own_requests = own_requests[:MAX_SUBMIT_REQUEST_COUNT]
+        rows.append([session, NO_NODE, 0, len(requests), len(own_requests), *fields])
+        requests += own_requests
+    return Submissions(np.array(rows, np.int64), content.tabulate_requests(requests))
 
 
 Input = Start | TimerExpiry | Submissions | Message

@@ -33,9 +33,10 @@ from gact.core.environment import (
 from gact.core.hint import ExcessHints
 from gact.core.local import check_index, check_integer, check_integers
 from gact.guard.hints import ReceivedHint, separate_omissions
-from gact.node.inputs import Input, Start, TimerExpiry, tabulate_submit
+from gact.node.inputs import Input, Start, TimerExpiry, tabulate_submits
 from gact.node.interface import NodeStatus
 from gact.node.step import Logic
+from gact.node.submit_inbox import SubmitInbox
 from gact.replication.effects import Resend
 from gact.replication.messages.clients import Submit
 from gact.replication.messages.unions import Message
@@ -168,8 +169,9 @@ class NodeEnvironment(Environment):
 class Node:
     """Implements `NodeInterface`. It transmits only by `Send`, `Multicast` and `Broadcast`."""
 
-    def __init__(self, node_id: int, logic: Logic, signer: Signer) -> None:
+    def __init__(self, node_id: int, logic: Logic, signer: Signer, submit_wait_us: int = 0) -> None:
         self.logic = logic
+        self._inbox = SubmitInbox(logic.shared.config, submit_wait_us)
         self.state = logic.create_state()
         self.environment = NodeEnvironment(node_id, logic, signer)
         self.deadline_us = NEVER
@@ -184,12 +186,20 @@ class Node:
         if session < 0:
             return self._execute_step(now_us, sender, message)
         if isinstance(message, Submit):
-            submissions = tabulate_submit(self.logic.shared.validator.content, session, message)
-            return self._execute_step(now_us, sender, submissions)
+            self._inbox.add_submit(now_us, session, message)
+            if now_us >= self._inbox.due_us:
+                return self._handle_submits(now_us)
+            self.deadline_us = min(self.deadline_us, self._inbox.due_us)
         return []
 
     def handle_timer(self, now_us: int) -> list[Effect]:
-        return self._execute_step(now_us, NO_NODE, TimerExpiry())
+        """Every proposal starts at a timer, so none misses a waiting submit."""
+        effects = []
+        if self._inbox.due_us < NEVER:
+            effects = self._handle_submits(now_us)
+            if now_us < self.deadline_us:
+                return effects
+        return effects + self._execute_step(now_us, NO_NODE, TimerExpiry())
 
     def deliver_hint(self, arrival_us: int, hint: ReceivedHint) -> None:
         self.environment.deliver_hint(arrival_us, hint)
@@ -197,6 +207,11 @@ class Node:
     def get_status(self) -> NodeStatus:
         status: NodeStatus = self.state.get_status()
         return status
+
+    def _handle_submits(self, now_us: int) -> list[Effect]:
+        shared, submits = self.logic.shared, self._inbox.take_submits()
+        submissions = tabulate_submits(shared.validator.content, submits)
+        return self._execute_step(now_us, shared.config.node_count + submits[0][0], submissions)
 
     def _execute_step(self, now_us: int, sender: int, event: Input) -> list[Effect]:
         environment = self.environment
@@ -207,8 +222,8 @@ class Node:
         if len(registers) != self._register_count:
             self._register_count = len(registers)
             self._timers = [register for register in registers if isinstance(register, Timer)]
-        deadline_us = min((NEVER, *map(registers.__getitem__, self._timers)))
-        self.deadline_us = environment.deadline_us = deadline_us
+        environment.deadline_us = min((NEVER, *map(registers.__getitem__, self._timers)))
+        self.deadline_us = min(environment.deadline_us, self._inbox.due_us)
         return [item for item in map(self._resolve_effect, effects) if item is not None]
 
     def _resolve_effect(self, effect: Effect) -> Effect | None:

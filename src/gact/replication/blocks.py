@@ -19,13 +19,13 @@ from gact.replication.messages.blocks import (
     QuorumCertificate,
 )
 from gact.replication.records import Checkpoint
+from gact.replication.request_signatures import RequestVerifier
 from gact.state import snapshots
 from gact.state.commands import (
     MAX_SEQUENCE,
     REQUEST_OVERHEAD_BYTES,
     Request,
     SessionHead,
-    build_request_statement,
 )
 from gact.state.compiled import request_kernels
 from gact.state.content import get_root
@@ -38,7 +38,6 @@ from gact.state.requests import RequestTable
 MAX_UNCOMMITTED_DEPTH = 8
 MAX_FAILED_VIEW_COUNT = 8
 _PAYLOADS = RecordCache[tuple[RequestTable, bytes]]("payload")
-_VERIFYING_SCHEMES = RecordCache[object]("verifying_scheme")
 
 
 class Block(Struct, frozen=True, eq=False, weakref=True):
@@ -93,7 +92,7 @@ class BlockValidator:
 
     def __init__(self, config: ClusterConfig, scheme: SignatureScheme) -> None:
         self._config = config
-        self._scheme = scheme
+        self._verifier = RequestVerifier(config, scheme)
         self.content = create_content_scheme(scheme.content_hash, config.cluster_id)
         self.genesis = self._build_genesis()
 
@@ -151,19 +150,12 @@ class BlockValidator:
 
     def find_forged_request(self, requests: RequestTable, indexes: IntArray) -> int:
         """Return the first of `indexes` whose signature is invalid, or -1."""
-        return self.content.find_forged_request(requests, indexes, self.is_signed_request)
+        return self.content.find_forged_request(
+            requests, indexes, self._verifier.find_forged_request
+        )
 
     def is_signed_request(self, request: Request) -> bool:
-        """The result is cached on the request: each leader that is sent it checks it twice."""
-        if _VERIFYING_SCHEMES.get_value(request) is not self._scheme:
-            config = self._config
-            statement = build_request_statement(config.cluster_id, request.digest)
-            if not self._scheme.verify(
-                config.node_count + request.session, statement, request.signature
-            ):
-                return False
-            _VERIFYING_SCHEMES.store_value(request, self._scheme)
-        return True
+        return self._verifier.find_forged_request([request]) < 0
 
     def validate_block(self, proposal: Proposal, parent: Block) -> Block | None:
         """Check a proposal, whose header and payload digest are verified, against its parent."""

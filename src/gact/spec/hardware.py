@@ -34,12 +34,14 @@ class DiskSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
 
 
 class CpuSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """A node uses at most one core."""
+    """A node uses one core, except for the signatures of many requests."""
 
     receive_us: _Duration = 60.0  # per message
     send_us: _Duration = 30.0  # per message and destination
     sign_us: _Duration = 31.0  # Ed25519
     verify_us: _Duration = 85.0  # Ed25519
+    # Of four threads that check 32 or more requests. Use 1 for a node without spare cores.
+    parallel_verify_speedup: Annotated[float, Meta(ge=1, le=1024)] = 3.0
     sign_share_us: _Duration = 650.0  # BLS
     aggregate_share_us: _Duration = 2.0  # decode one BLS share and add it
     verify_aggregate_us: _Duration = 2_200.0  # one certificate, or one share by itself

@@ -12,6 +12,9 @@ from gact.state.commands import Request
 from gact.state.compiled import request_kernels
 from gact.state.requests import RequestTable
 
+SignatureCheck = Callable[[list[Request]], int]
+"""Returns the index of the first request with an invalid signature, or -1."""
+
 
 class ContentScheme(Protocol):
     """Live nodes use BLAKE3 and real signatures. The simulator models both in kernels."""
@@ -32,7 +35,7 @@ class ContentScheme(Protocol):
         """
 
     def find_forged_request(
-        self, requests: RequestTable, indexes: IntArray, is_signed: Callable[[Request], bool]
+        self, requests: RequestTable, indexes: IntArray, check_requests: SignatureCheck
     ) -> int:
         """Return the first of `indexes` whose signature is invalid, or -1."""
 
@@ -44,8 +47,10 @@ class ContentScheme(Protocol):
     def build_tree(self, leaves: bytes) -> bytes:
         """Return the levels of a Merkle tree, each padded to an even length, and then its root."""
 
-    def verify_paths(self, indexes: IntArray, leaves: bytes, paths: bytes, root: bytes) -> bool:
-        """`paths` has an equal number of digests for each leaf, and there is at least one leaf."""
+    def verify_paths(
+        self, leaf_count: int, indexes: IntArray, leaves: bytes, paths: bytes, root: bytes
+    ) -> bool:
+        """Return whether `paths`, as from `list_paths`, prove each of `leaves` at its index."""
 
     def hash_results(
         self, rows: IntArray, read_counts: bytes, value_lengths: bytes, values: bytes
@@ -63,12 +68,13 @@ def get_root(tree: bytes) -> bytes:
     return tree[-DIGEST_BYTES:]
 
 
-def count_path_bytes(leaf_count: int) -> int:
-    return (leaf_count - 1).bit_length() * DIGEST_BYTES
+def count_levels(leaf_count: int) -> int:
+    """Return the number of levels below the root."""
+    return (leaf_count - 1).bit_length()
 
 
 def list_paths(tree: bytes, leaf_count: int, indexes: IntArray) -> bytes:
-    """Return the concatenated paths of the leaves at `indexes`."""
-    paths = np.empty(len(indexes) * count_path_bytes(leaf_count) >> 3, np.int64)
-    request_kernels.copy_paths(tree, leaf_count, indexes, len(indexes), paths)
-    return paths.tobytes()
+    """Return, level by level, the siblings that the leaves at the ascending `indexes` lack."""
+    siblings = np.empty(4 * len(indexes) * count_levels(leaf_count), np.int64)
+    count = request_kernels.copy_siblings(tree, leaf_count, indexes.copy(), len(indexes), siblings)
+    return siblings[:count].tobytes()

@@ -137,23 +137,31 @@ def build_tree(leaves: Int64Column, count: int, nodes: IntArray) -> int:
 def verify_paths(
     indexes: IntArray,
     count: int,
-    leaves: Int64Column,
-    paths: Int64Column,
+    nodes: IntArray,
+    siblings: Int64Column,
+    sibling_count: int,
     depth: int,
     root: Int64Column,
-    node: IntArray,
 ) -> int:
-    """`node` is scratch space for one digest."""
-    for leaf in range(count):
-        copy_words(node, 0, leaves, 4 * leaf, 4)
-        for level in range(depth):
-            left, right = get_address(node), get_address(paths) + 32 * (leaf * depth + level)
-            if indexes[leaf] >> level & 1:
+    """`nodes` are the leaves at `indexes`. It overwrites both with each higher level."""
+    position = 0
+    for _ in range(depth):
+        parent_count = item = 0
+        while item < count:
+            index, left = indexes[item], get_address(nodes) + 32 * item
+            if item + 1 < count and indexes[item + 1] == index ^ 1:
+                right, item = left + 32, item + 1
+            elif position < sibling_count:
+                right, position = get_address(siblings) + 32 * position, position + 1
+            else:
+                return 0
+            if index & 1:
                 left, right = right, left
-            _store_digest(node, 0, _hash_children(left, right))
-        if not are_equal_digests(node, 0, root, 0):
-            return 0
-    return 1
+            _store_digest(nodes, 4 * parent_count, _hash_children(left, right))
+            indexes[parent_count], parent_count, item = index >> 1, parent_count + 1, item + 1
+        count = parent_count
+    is_root = count == 1 and indexes[0] == 0 and position == sibling_count
+    return is_root and are_equal_digests(nodes, 0, root, 0)
 
 
 def hash_results(

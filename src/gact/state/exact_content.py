@@ -10,7 +10,7 @@ from gact.arrays import IntArray
 from gact.core.environment import Signer
 from gact.core.record_cache import RecordCache
 from gact.crypto.hashing import DIGEST_BYTES, hash_fields
-from gact.crypto.merkle import MerkleTree, compute_root
+from gact.crypto.merkle import MerkleTree, compute_common_root
 from gact.state import head_row, request_row, result_row
 from gact.state.commands import (
     Request,
@@ -19,6 +19,7 @@ from gact.state.commands import (
     hash_request,
     hash_session_head,
 )
+from gact.state.content import SignatureCheck, count_levels
 from gact.state.heads import iterate_heads
 from gact.state.requests import RequestTable, describe_requests, read_columns
 from gact.state.results import ResultTable, iterate_entries
@@ -66,9 +67,10 @@ class ExactContent:
         return table
 
     def find_forged_request(
-        self, requests: RequestTable, indexes: IntArray, is_signed: Callable[[Request], bool]
+        self, requests: RequestTable, indexes: IntArray, check_requests: SignatureCheck
     ) -> int:
-        return next((index for index in indexes.tolist() if not is_signed(requests[index])), -1)
+        position = check_requests(requests.owners.take(indexes).tolist())
+        return position if position < 0 else indexes.item(position)
 
     def hash_payload(self, requests: RequestTable) -> bytes:
         return hash_payload(self.export_requests(requests))
@@ -79,13 +81,13 @@ class ExactContent:
     def build_tree(self, leaves: bytes) -> bytes:
         return MerkleTree(_split_bytes(leaves, DIGEST_BYTES)).join_levels()
 
-    def verify_paths(self, indexes: IntArray, leaves: bytes, paths: bytes, root: bytes) -> bool:
+    def verify_paths(
+        self, leaf_count: int, indexes: IntArray, leaves: bytes, paths: bytes, root: bytes
+    ) -> bool:
+        nodes = dict(zip(indexes.tolist(), _split_bytes(leaves, DIGEST_BYTES), strict=True))
         siblings = _split_bytes(paths, DIGEST_BYTES)
-        depth = len(siblings) // len(indexes)
-        return all(
-            compute_root(leaf, indexes.item(row), siblings[row * depth : (row + 1) * depth]) == root
-            for row, leaf in enumerate(_split_bytes(leaves, DIGEST_BYTES))
-        )
+        is_unique = len(nodes) == len(indexes)
+        return is_unique and compute_common_root(nodes, count_levels(leaf_count), siblings) == root
 
     def hash_results(
         self, rows: IntArray, read_counts: bytes, value_lengths: bytes, values: bytes

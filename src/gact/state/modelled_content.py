@@ -15,6 +15,7 @@ from gact.core.environment import Signer
 from gact.crypto.hashing import DIGEST_BYTES, hash_fields
 from gact.native.loader import KernelModule
 from gact.state.commands import Request
+from gact.state.content import SignatureCheck, count_levels
 from gact.state.heads import HEAD_BYTES
 from gact.state.requests import RequestTable, describe_requests
 
@@ -48,7 +49,7 @@ class ModelledContent:
         return requests
 
     def find_forged_request(
-        self, requests: RequestTable, indexes: IntArray, is_signed: Callable[[Request], bool]
+        self, requests: RequestTable, indexes: IntArray, check_requests: SignatureCheck
     ) -> int:
         return kernels.find_forged_request(requests.rows, indexes, len(indexes), self._key)
 
@@ -66,11 +67,14 @@ class ModelledContent:
         nodes = np.zeros((2 * (count + count.bit_length()), 4), np.int64)
         return nodes[: kernels.build_tree(leaves, count, nodes)].tobytes()
 
-    def verify_paths(self, indexes: IntArray, leaves: bytes, paths: bytes, root: bytes) -> bool:
-        depth, node = len(paths) // len(leaves), np.empty(4, np.int64)
-        return len(root) == DIGEST_BYTES and bool(
-            kernels.verify_paths(indexes, len(indexes), leaves, paths, depth, root, node)
-        )
+    def verify_paths(
+        self, leaf_count: int, indexes: IntArray, leaves: bytes, paths: bytes, root: bytes
+    ) -> bool:
+        if len(root) != DIGEST_BYTES or len(paths) % DIGEST_BYTES:
+            return False
+        level = indexes.copy(), len(indexes), np.frombuffer(bytearray(leaves), np.int64)
+        siblings = paths, len(paths) // DIGEST_BYTES
+        return bool(kernels.verify_paths(*level, *siblings, count_levels(leaf_count), root))
 
     def hash_results(
         self, rows: IntArray, read_counts: bytes, value_lengths: bytes, values: bytes

@@ -135,16 +135,21 @@ def summarize_requests(
     return is_chained
 
 
-def copy_paths(
-    nodes: Int64Column, leaf_count: int, indexes: IntArray, count: int, paths: IntArray
+def copy_siblings(
+    nodes: Int64Column, leaf_count: int, indexes: IntArray, count: int, siblings: IntArray
 ) -> int:
-    """Write the siblings from each leaf to the root. `nodes` are the levels of a Merkle tree."""
-    position = 0
-    for leaf in range(count):
-        index, level, level_count = indexes[leaf], 0, leaf_count
-        while level_count > 1:
-            copy_words(paths, position, nodes, 4 * (level + (index ^ 1)), 4)
-            level_count += level_count & 1
-            position, index, level = position + 4, index >> 1, level + level_count
-            level_count >>= 1
-    return 0
+    """See `list_paths`. It overwrites `indexes`, and returns the number of words in `siblings`."""
+    position, level, level_count = 0, 0, leaf_count
+    while level_count > 1:
+        parent_count = item = 0
+        while item < count:
+            index = indexes[item]
+            if item + 1 < count and indexes[item + 1] == index ^ 1:
+                item += 1
+            else:
+                copy_words(siblings, position, nodes, 4 * (level + (index ^ 1)), 4)
+                position += 4
+            indexes[parent_count], parent_count, item = index >> 1, parent_count + 1, item + 1
+        level_count += level_count & 1
+        count, level, level_count = parent_count, level + level_count, level_count >> 1
+    return position

@@ -8,8 +8,9 @@ from contextlib import suppress
 from pathlib import Path
 
 from msgspec import Struct, msgpack
+from msgspec.structs import astuple, replace
 
-_STATUS_FILE = "client-status"
+_STATUS_PREFIX = "client-status-"  # followed by the first session of a load process
 _MAX_PROCESSOR_FRACTION = 0.03
 
 
@@ -27,11 +28,11 @@ class ClientStatus(Struct, frozen=True, gc=False):
     total_wait_ms: int = 0
 
 
-def publish_status(cluster_path: Path, status: ClientStatus) -> None:
+def publish_status(cluster_path: Path, status: ClientStatus, first_session: int = 0) -> None:
     """Overwrite one small record in place. Its checksum exposes a concurrent read."""
-    body = msgpack.encode(status)
+    body, path = msgpack.encode(status), cluster_path / f"{_STATUS_PREFIX}{first_session}"
     with suppress(OSError):  # the load must not depend on the advisor's input
-        descriptor = os.open(cluster_path / _STATUS_FILE, os.O_WRONLY | os.O_CREAT, 0o644)
+        descriptor = os.open(path, os.O_WRONLY | os.O_CREAT, 0o644)
         with open(descriptor, "wb") as file:
             file.write(_build_header(body) + body)
 
@@ -39,22 +40,47 @@ def publish_status(cluster_path: Path, status: ClientStatus) -> None:
 class StatusPublisher:
     """Bounds the cost of the status, which grows with the number of sessions with a backlog."""
 
-    def __init__(self, cluster_path: Path, measure_status: Callable[[int], ClientStatus]) -> None:
+    def __init__(
+        self,
+        cluster_path: Path,
+        measure_status: Callable[[int], ClientStatus],
+        first_session: int = 0,
+    ) -> None:
+        self._first_session = first_session
         self._cluster_path, self._measure_status = cluster_path, measure_status
         self._due_us: int | None = None
 
     def publish_if_due(self, now_us: int) -> None:
         if self._due_us is None or now_us >= self._due_us:
             start_s = time.thread_time()
-            publish_status(self._cluster_path, self._measure_status(now_us))
+            publish_status(self._cluster_path, self._measure_status(now_us), self._first_session)
             cost_us = 1e6 * (time.thread_time() - start_s)
             self._due_us = now_us + round(cost_us / _MAX_PROCESSOR_FRACTION)
 
 
 def read_published_status(cluster_path: Path) -> ClientStatus | None:
-    """Return None without a load process, or if it is writing."""
+    """Return the status of all sessions, or None without a load process or if one is writing."""
+    statuses = read_shard_statuses(cluster_path).values()
+    if not statuses or len(parts := list(filter(None, statuses))) < len(statuses):
+        return None
+    total = ClientStatus(*map(sum, zip(*map(astuple, parts), strict=True)))
+    oldest_wait_us = max(part.oldest_wait_us for part in parts)
+    latency_us = oldest_wait_us
+    if total.acknowledged_per_s:
+        weighted_us = sum(part.latency_us * part.acknowledged_per_s for part in parts)
+        latency_us = weighted_us // total.acknowledged_per_s
+    return replace(total, latency_us=latency_us, oldest_wait_us=oldest_wait_us)
+
+
+def read_shard_statuses(cluster_path: Path) -> dict[int, ClientStatus | None]:
+    """Return each load process's status by its first session, or None if it is writing."""
+    paths = cluster_path.glob(f"{_STATUS_PREFIX}*")
+    return {int(path.name.removeprefix(_STATUS_PREFIX)): _read_status(path) for path in paths}
+
+
+def _read_status(path: Path) -> ClientStatus | None:
     try:
-        content = (cluster_path / _STATUS_FILE).read_bytes()
+        content = path.read_bytes()
     except OSError:
         return None
     header = content[:8]

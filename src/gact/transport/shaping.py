@@ -43,6 +43,17 @@ class _Copy(NamedTuple):
         return self.destination, self.is_control
 
 
+class NetworkTables:
+    """What the shapers of one process share. Building it takes time for each address."""
+
+    def __init__(self, spec: ExperimentSpec, cluster_directory: Path) -> None:
+        self.faults = FaultTracker(spec, cluster_directory)
+        self.links = spec.list_address_links()
+        self.regions = spec.list_address_regions()
+        self.timing_seed = spec.compute_timing_seed()
+        self.max_body_bytes = build_cluster_config(spec).max_message_bytes
+
+
 class LinkShaper:
     """Holds each packet until its modelled arrival. Those of one connection keep their order."""
 
@@ -53,15 +64,17 @@ class LinkShaper:
         cluster_directory: Path,
         clock: Clock,
         is_standing: bool = False,
+        tables: NetworkTables | None = None,
     ) -> None:
+        tables = tables or NetworkTables(spec, cluster_directory)
         self._spec = spec
         self._address = address
         self._node_count = spec.cluster.node_count
         self._clock = clock
-        self._faults = FaultTracker(spec, cluster_directory)
+        self._faults = tables.faults
         settings, is_real = spec.network.resolve_settings(), not spec.live.emulate_network
         self._settings = settings = settings.remove_delays() if is_real else settings
-        self._links = spec.list_address_links()
+        self._links = tables.links
         self._bytes_per_us = self._links[address].egress_bytes_per_us
         own_settings = replace(settings, **asdict(self._links[address]), node_file=None)
         is_lan = replace(own_settings, congestion_control="cubic") == PRESETS["lan"]
@@ -71,9 +84,9 @@ class LinkShaper:
         self._connections: dict[int, tcp_model.ConnectionState]
         self._connections = defaultdict(tcp_model.ConnectionState)
         self._has_real_links = is_real or (is_standing and spec.live.has_real_links)
-        self._regions = spec.list_address_regions()
-        self._random = random.Random(hash_fields("shaping", spec.compute_timing_seed(), address))
-        self._max_body_bytes = build_cluster_config(spec).max_message_bytes
+        self._regions = tables.regions
+        self._random = random.Random(hash_fields("shaping", tables.timing_seed, address))
+        self._max_body_bytes = tables.max_body_bytes
         self._egress: EgressLink[_Copy] = EgressLink()
         self._last_release_us: dict[tuple[int, bool], float] = {}  # by `_Copy.route`
         self._held_bytes: Counter[tuple[int, bool]] = Counter()  # likewise

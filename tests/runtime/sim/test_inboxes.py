@@ -2,6 +2,7 @@
 
 import pytest
 
+from gact.runtime import submit_waits
 from gact.runtime.sim import clients
 from tests.runtime.sim.runs import run_and_check
 
@@ -19,10 +20,10 @@ def test_waiting_submits_miss_no_proposal(tables, tmp_path, monkeypatch):
 
     monkeypatch.setattr(clients.ClientDriver, "take_submissions", count_step)
     for divisor in (1, 1 << 30):  # a submit waits for up to a round, or not at all
-        monkeypatch.setattr(clients, "_WAIT_DIVISOR", divisor)
+        monkeypatch.setattr(submit_waits, "_WAIT_DIVISOR", divisor)
         step_counts.append(0)
         run = run_and_check(tmp_path / str(divisor), load={}, **tables)
         assert run.metrics.acknowledged_count == run.metrics.offered_count
         latencies_ms.append(run.metrics.latency_mean_ms)
-    assert 1.5 * step_counts[0] < step_counts[1]
+    assert (1.5 if "byzantine" in tables else 2) * step_counts[0] < step_counts[1]
     assert latencies_ms[0] == pytest.approx(latencies_ms[1], rel=0.02)

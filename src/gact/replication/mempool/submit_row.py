@@ -21,6 +21,8 @@
     WIDTH,
 ) = range(18)
 
+AHEAD = 2  # the value of IS_CONTINUATION in a submit to the next leader
+
 # Flags of several submits.
 HAS_QUERIES = 1  # one names an overdue result
 HAS_OFFERS = 2  # one offers or ends an upload

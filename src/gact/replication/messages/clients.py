@@ -44,7 +44,7 @@ class Submit(WireStruct, frozen=True, tag=16):
     waiting_view: int = 0  # in which the session began to wait for its next acknowledgement
     ends_upload: int = 0  # 1: the last message in answer to an `UploadGrant`
     known_active_count: int = 0  # by a recent `LoadNotice`; a node that counts more sends another
-    is_continuation: int = 0  # 1: it only streams requests to the leader, or ahead to the next one
+    is_continuation: int = 0  # it only streams requests: 1 to the leader, 2 ahead to the next one
 
 
 class Acknowledgement(WireStruct, frozen=True, tag=17):

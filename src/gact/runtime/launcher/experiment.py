@@ -5,22 +5,20 @@ import time
 from collections import ChainMap
 from collections.abc import Callable
 from contextlib import ExitStack
+from itertools import chain, islice
 from pathlib import Path
 
 from gact.advisors.hosting.live.launch import AdvisorLaunch
 from gact.evidence.documents import Document, write_document
 from gact.evidence.manifest import Manifest, write_manifest
-from gact.runtime.drain import get_stop_time_us
+from gact.load.shards import list_shards, merge_shards
 from gact.runtime.launcher.advisor_host import AdvisorHost
 from gact.runtime.launcher.host_agent import HostAgent
 from gact.runtime.launcher.hosts import HostReport, Hosts
-from gact.runtime.launcher.jobs import LoadJob, encode_job
 from gact.runtime.launcher.limits import raise_descriptor_limit
-from gact.runtime.launcher.monitor import LoadMonitor
-from gact.runtime.launcher.process_group import start_process_group
+from gact.runtime.launcher.load_processes import LoadProcesses
 from gact.runtime.launcher.provisioning import (
     CLUSTER_DIRECTORY,
-    LOG_DIRECTORY,
     LOOPBACK_ADDRESS,
     list_host_indexes,
     provision_cluster,
@@ -30,7 +28,7 @@ from gact.runtime.launcher.saturation import (
     find_saturation,
     list_transition_times_us,
 )
-from gact.runtime.launcher.timeline import LOAD_PROCESS, Timeline
+from gact.runtime.launcher.timeline import Timeline
 from gact.runtime.protocol import describe_protocol
 from gact.runtime.ray_connection import connect_to_ray
 from gact.runtime.suspensions import SuspensionMonitor
@@ -40,7 +38,7 @@ from gact.transport.clock import Clock
 from gact.transport.congestion_control import list_algorithm_warnings
 
 HOSTS_FILE = "hosts.json"
-_START_DELAY_NS = 500_000_000  # for the release to arrive, and for the load process's set-up
+_START_DELAY_NS = 500_000_000  # for the release to arrive
 _logger = logging.getLogger(__name__)
 
 
@@ -57,7 +55,8 @@ def run_live(
 ) -> list[str]:
     """Leave the run's evidence and manifest in `run_directory`, and describe any host failures.
 
-    The advisor and the load run on this host. With `ray_address`, the nodes run on Ray's hosts.
+    The advisor runs on this host. With `ray_address`, the nodes and part of a large load run on
+    Ray's hosts.
     """
     start_s, start_cpu_s = time.monotonic(), time.process_time()
     run_directory = run_directory.absolute()
@@ -67,8 +66,8 @@ def run_live(
         stack.callback(hosts.close)
         endpoints = hosts.reserve_endpoints()
         cluster = provision_cluster(spec, run_directory / CLUSTER_DIRECTORY, endpoints)
-        load = start_process_group(cluster.path, run_directory / LOG_DIRECTORY)
-        stack.callback(load.close)
+        load = LoadProcesses(spec, run_directory, hosts.assign_shards(list_shards(spec)))
+        stack.callback(load.group.close)
         advisor = None
         if spec.advisor.kind != "none":
             advisor = AdvisorHost(
@@ -81,13 +80,12 @@ def run_live(
                 )
             )
             stack.callback(advisor.stop)
-        load_job = LoadJob(spec, str(cluster.path), str(run_directory), get_stop_time_us(spec))
-        load_monitor = LoadMonitor(load.spawn_process(LOAD_PROCESS, encode_job(load_job)))
+        load.spawn_processes()
         hosts.start_nodes()
-        load.wait_until_ready(spec.live.start_timeout_s)
+        load.group.wait_until_ready(spec.live.start_timeout_s)
         resources = {"start_s": time.monotonic() - start_s}
 
-        groups = [load, advisor.group] if advisor else [load]
+        groups = [load.group, advisor.group] if advisor else [load.group]
         suspensions = SuspensionMonitor(
             spec, lambda: ChainMap(*(group.list_unpaused_pids() for group in groups))
         )
@@ -95,14 +93,14 @@ def run_live(
         stack.callback(suspensions.stop_sampling)
         time_zero_ns = time.time_ns() + _START_DELAY_NS
         hosts.release_nodes(time_zero_ns)
-        load.release_processes(time_zero_ns)
+        load.group.release_processes(time_zero_ns)
         timeline = Timeline(spec, cluster.config, hosts, Clock(time_zero_ns))
         timeline.sleep_until(0)
         if advisor is not None:
             advisor.start_clock()
-        end_us = timeline.run_until_drained(load, load_monitor, run_directory, report_progress)
+        end_us = timeline.run_until_drained(load, report_progress)
         failures = suspensions.stop_sampling()
-        resources["load_cpu_s"] = load.exits[0].cpu_s + load.get_server_cpu_s()
+        resources["load_cpu_s"] = sum(report.cpu_s for report in timeline.load_reports)
         resources["advisor_cpu_s"] = advisor.get_cpu_s() if advisor is not None else 0.0
         reports = hosts.stop_nodes()
 
@@ -114,6 +112,7 @@ def run_live(
     for warning in warnings:
         _logger.warning("warning: %s", warning)
     write_document(run_directory / HOSTS_FILE, HostReports(hosts=reports))
+    merge_shards(spec, run_directory)
     trace = compact_journals(run_directory, spec.cluster.node_count)
     resources |= _summarize_resources(reports, end_us)
     resources["runner_cpu_s"] = time.process_time() - start_cpu_s
@@ -121,7 +120,9 @@ def run_live(
     faults = (*timeline.fault_log.list_records(), *unscheduled_faults)
     transitions_us = list_transition_times_us(spec, faults)
     saturation = [sign for host in reports for sign in find_saturation(host, transitions_us)]
-    saturation += find_load_saturation(load_monitor.samples, transitions_us)
+    load_samples = chain.from_iterable(report.samples for report in timeline.load_reports)
+    signs = (find_load_saturation(samples, transitions_us) for samples in load_samples)
+    saturation += islice(chain.from_iterable(signs), 1)
     manifest = Manifest(
         runtime="live",
         spec=spec,

@@ -21,6 +21,7 @@ from gact.runtime.launcher.hosts import HostReport
 from gact.runtime.launcher.inspection import inspect_nodes
 from gact.runtime.launcher.jobs import NodeJob, encode_job
 from gact.runtime.launcher.limits import check_host_limits
+from gact.runtime.launcher.load_processes import LoadReport
 from gact.runtime.launcher.monitor import (
     MAX_SAMPLED_NODE_COUNT,
     SAMPLE_INTERVAL_US,
@@ -85,7 +86,7 @@ class HostAgent:
         self._next_sample_us = 0
         self._reservations = ExitStack()  # of the ports and the data directory
         self._group = start_process_group(self._cluster_path, run_directory / LOG_DIRECTORY)
-        self._suspensions = SuspensionMonitor(spec, self._group.list_unpaused_pids)
+        self._suspensions = SuspensionMonitor(spec, self._list_unpaused_pids)
 
     @cached_property
     def _cluster(self) -> ClusterDirectory:
@@ -99,6 +100,12 @@ class HostAgent:
         first_port = get_configured_port(spec, self._nodes.start)
         ports = reserve_ports(address, first_port, len(self._nodes), self._reservations)
         return [Endpoint(address, port) for port in ports]
+
+    def assign_shards(self, shards: list[range]) -> list[range]:
+        return shards
+
+    def list_load_reports(self) -> list[LoadReport] | None:
+        return []
 
     def start_nodes(self) -> None:
         self._claim_data()
@@ -171,6 +178,9 @@ class HostAgent:
         self._reservations.close()
         if is_cluster_directory(self._cluster_path):
             delete_disks(self._cluster, self._nodes)
+
+    def _list_unpaused_pids(self) -> dict[str, int]:
+        return self._group.list_unpaused_pids()
 
     def _claim_data(self) -> None:
         """Arrange the deletion of the nodes' data in case this process is killed."""

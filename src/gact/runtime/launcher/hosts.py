@@ -6,6 +6,7 @@ from msgspec import Struct
 
 from gact.evidence.manifest import FaultRecord
 from gact.faults.schedule import FaultTransition
+from gact.runtime.launcher.load_processes import LoadReport
 from gact.runtime.launcher.monitor import HostSample
 from gact.transport.membership import Endpoint
 
@@ -32,6 +33,12 @@ class Hosts(Protocol):
 
     def reserve_endpoints(self) -> list[Endpoint]:
         """Check the hosts' limits, and return one endpoint per node."""
+
+    def assign_shards(self, shards: list[range]) -> list[range]:
+        """Take some of the load's processes, and return those that the caller has to run."""
+
+    def list_load_reports(self) -> list[LoadReport] | None:
+        """Return None while one of those that were taken runs."""
 
     def start_nodes(self) -> None:
         """Return when all nodes of the run's cluster directory wait for time zero."""

@@ -43,6 +43,7 @@ class LoadJob(Struct, frozen=True, tag=True):
     cluster_directory: str
     run_directory: str
     stop_us: int
+    shard: tuple[int, int]  # its first session, and the one after its last
 
     def prepare_runner(self) -> JobRunner:
         from gact.load.process import run_load
@@ -50,7 +51,7 @@ class LoadJob(Struct, frozen=True, tag=True):
 
         load_declared_kernels()  # a compilation after time zero would count as latency
         run = partial(run_load, self.spec, Path(self.cluster_directory), Path(self.run_directory))
-        return lambda wait_for_start: run(wait_for_start(), self.stop_us)
+        return lambda wait_for_start: run(wait_for_start, self.stop_us, range(*self.shard))
 
 
 class AdvisorJob(Struct, frozen=True, tag=True):

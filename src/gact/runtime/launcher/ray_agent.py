@@ -19,11 +19,13 @@ from gact.runtime.launcher.data_locks import iterate_abandoned_directories, lock
 from gact.runtime.launcher.host_agent import HostAgent
 from gact.runtime.launcher.hosts import HostReport
 from gact.runtime.launcher.limits import raise_descriptor_limit
+from gact.runtime.launcher.load_processes import LoadProcesses, LoadReport
 from gact.runtime.launcher.node_disks import delete_disks
 from gact.runtime.launcher.process_group import STOP_TIMEOUT_S
 from gact.runtime.launcher.process_locks import find_process, get_node_name
 from gact.runtime.launcher.provisioning import CLUSTER_DIRECTORY
 from gact.spec.experiment import ExperimentSpec
+from gact.transport.client_status import ClientStatus, read_shard_statuses
 from gact.transport.membership import ClusterDirectory
 
 TRANSFER_BYTES = 16 << 20
@@ -50,6 +52,7 @@ class RayAgent(HostAgent):
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         _kill_surviving_nodes(directory / CLUSTER_DIRECTORY, nodes)
         raise_descriptor_limit(spec)
+        self._load: LoadProcesses | None = None
         super().__init__(spec, directory, address, nodes)
         lock_data_directory(directory, self._reservations)
 
@@ -71,6 +74,21 @@ class RayAgent(HostAgent):
             node_cpu_s=self._report.node_cpu_s + self._group.get_running_cpu_s(),
             launcher_cpu_s=self._report.launcher_cpu_s + time.process_time() - self._start_cpu_s,
         )
+
+    def start_load(self, shards: list[range]) -> None:
+        self._load = LoadProcesses(self._spec, self._run_directory, shards)
+        self._load.spawn_processes()
+        self._load.group.wait_until_ready(self._spec.live.start_timeout_s)
+
+    def release_nodes(self, time_zero_ns: int) -> None:
+        super().release_nodes(time_zero_ns)
+        if self._load is not None:
+            self._load.group.release_processes(time_zero_ns)
+
+    def poll_load(self) -> tuple[LoadReport | None, dict[int, ClientStatus | None]]:
+        assert self._load is not None
+        report = self._load.poll_processes(self._clock.get_time_us())
+        return report, read_shard_statuses(self._cluster_path)
 
     def write_files(self, content_by_name: dict[str, bytes]) -> None:
         for name, content in content_by_name.items():
@@ -97,8 +115,14 @@ class RayAgent(HostAgent):
         return [(self._run_directory / name).read_bytes() for name in names]
 
     def close(self) -> None:
+        if self._load is not None:
+            self._load.group.close()
         super().close()
         shutil.rmtree(self._run_directory)
+
+    def _list_unpaused_pids(self) -> dict[str, int]:
+        load_pids = self._load.group.list_unpaused_pids() if self._load else {}
+        return super()._list_unpaused_pids() | load_pids
 
     def _claim_data(self) -> None:
         """The data outlives a lost agent, because its replacement restarts the nodes."""

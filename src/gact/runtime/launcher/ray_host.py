@@ -19,6 +19,8 @@ from gact.evidence.manifest import FaultRecord
 from gact.faults.conditions import FaultConditions
 from gact.faults.schedule import FaultTransition
 from gact.runtime.launcher.hosts import HostReport
+from gact.runtime.launcher.load_processes import LoadReport
+from gact.runtime.launcher.provisioning import CLUSTER_DIRECTORY
 from gact.runtime.launcher.ray_agent import (
     TRANSFER_BYTES,
     RayAgent,
@@ -30,6 +32,7 @@ from gact.runtime.suspensions import add_suspension
 from gact.spec.experiment import ExperimentSpec
 from gact.spec.node_sets import format_node_set
 from gact.spec.plugins.consent import build_consent_variables
+from gact.transport.client_status import publish_status
 from gact.transport.clock import Clock
 
 _POLL_INTERVAL_S = 0.2
@@ -63,6 +66,8 @@ class RayHost:
     ) -> None:
         self.address = address
         self.nodes = nodes
+        self.shards: list[range] = []  # of the load processes that run on it
+        self.load_report: LoadReport | None = None  # None while they run
         self.acknowledged_height: int | None = None  # None until the load has ended
         self.are_nodes_caught_up = False
         self._spec = spec
@@ -166,6 +171,7 @@ class RayHost:
                 self.call_agent("apply_transition", self._pending[0])
                 self._conditions = self._pending.popleft().conditions
             self.call_agent("poll_nodes")
+            self._poll_load()
             self._contact_us = max(0, clock.get_time_us())
             if (height := self.acknowledged_height) is not None:
                 self.are_nodes_caught_up = self.call_agent("are_nodes_caught_up", height)
@@ -173,6 +179,14 @@ class RayHost:
                 next_report_us = self._contact_us + _REPORT_INTERVAL_US
                 self._reports[-1] = self.call_agent("get_report")
             self._wakeup.wait(_POLL_INTERVAL_S)
+
+    def _poll_load(self) -> None:
+        """The advisor reads the clients' status on the runner's host."""
+        if self.shards and self.load_report is None:
+            self.load_report, statuses = self.call_agent("poll_load")
+            for first_session, status in statuses.items():
+                if status is not None:
+                    publish_status(self._run_directory / CLUSTER_DIRECTORY, status, first_session)
 
     def _record_silence(self, method: str, start_s: float, busy_s: float) -> None:
         """Silences add up as the stops of a process do."""
@@ -196,6 +210,9 @@ class RayHost:
         """Wait for the host to rejoin Ray, record the outage, and return whether it rejoined."""
         if time.monotonic() < self._return_deadline_s:
             _logger.warning("warning: host %s is lost; start Ray on it again", self.address)
+        if self.shards and self.load_report is None:
+            self.load_report = LoadReport(0, 0.0, [])
+            self._reports[-1].failures.append("its host was lost while it offered part of the load")
         has_returned, failure = False, ""
         while not has_returned and time.monotonic() < self._return_deadline_s:
             try:

@@ -4,6 +4,7 @@ from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from functools import partial
+from itertools import chain
 from pathlib import Path
 from typing import TypeVar
 
@@ -16,6 +17,7 @@ from gact.errors import RunError
 from gact.evidence.manifest import get_versions
 from gact.faults.schedule import FaultTransition
 from gact.runtime.launcher.hosts import HostReport
+from gact.runtime.launcher.load_processes import LoadReport
 from gact.runtime.launcher.process_group import STOP_TIMEOUT_S
 from gact.runtime.launcher.provisioning import CLUSTER_DIRECTORY
 from gact.runtime.launcher.ray_cleanup import arrange_cleanup, delete_directories
@@ -71,6 +73,17 @@ class RayHosts:
                 f"live.start_timeout_s = {self._spec.live.start_timeout_s:g}"
             )
         return [endpoint for part in self._map_hosts(self._prepare_host) for endpoint in part]
+
+    def assign_shards(self, shards: list[range]) -> list[range]:
+        """The first stays with the runner, so a small load outlasts the loss of any other host."""
+        others = [host for host in self._hosts if host.address != self.local_address]
+        for index, host in enumerate(others, 1):
+            host.shards = shards[index :: len(others) + 1]
+        return shards[:: len(others) + 1]
+
+    def list_load_reports(self) -> list[LoadReport] | None:
+        reports = [host.load_report for host in self._hosts if host.shards]
+        return None if None in reports else list(filter(None, reports))
 
     def start_nodes(self) -> None:
         self._map_hosts(self._start_host)
@@ -138,15 +151,18 @@ class RayHosts:
         return list(host.call_agent("reserve_endpoints"))
 
     def _start_host(self, host: RayHost) -> None:
-        """A host receives the keys of its own nodes only."""
+        """A host receives the keys of its own nodes and sessions only."""
         cluster_path = self._run_directory / CLUSTER_DIRECTORY
-        key_paths = [get_key_path(cluster_path, node) for node in host.nodes]
+        sessions = [self._spec.cluster.node_count + item for item in chain(*host.shards)]
+        key_paths = [get_key_path(cluster_path, address) for address in (*host.nodes, *sessions)]
         files = {
             str(path.relative_to(self._run_directory)): path.read_bytes()
             for path in (*cluster_path.glob("*.json"), *key_paths)
         }
         host.call_agent("write_files", files)
         host.call_agent("start_nodes")
+        if host.shards:
+            host.call_agent("start_load", host.shards)
 
     def _map_hosts(self, function: Callable[[RayHost], _Result]) -> list[_Result]:
         try:

@@ -10,6 +10,7 @@ from gact.core.config import ClusterConfig
 from gact.load.generator import LoadGenerator
 from gact.native.loader import KernelModule
 from gact.node.inputs import Submissions
+from gact.node.submit_inbox import compute_answer_wait_us
 from gact.replication.mempool import submit_row
 from gact.replication.messages.clients import Reply
 from gact.replication.messages.unions import Message
@@ -17,6 +18,7 @@ from gact.runtime.sim.costs import FRAME_BYTES, CostModel
 from gact.runtime.sim.kernel import loop
 from gact.runtime.sim.kernel.machine import Kernel
 from gact.runtime.sim.objects import ObjectTable
+from gact.runtime.submit_waits import list_submit_waits_us
 from gact.spec.experiment import ExperimentSpec
 from gact.state.requests import RequestBuffer
 
@@ -24,10 +26,6 @@ if TYPE_CHECKING:
     from gact.runtime.sim import client_kernels as kernels
 else:
     kernels = KernelModule("gact.runtime.sim.client_kernels")
-
-_MIN_WAIT_US = 1_000
-_WAIT_DIVISOR = 4
-"""A continuation stays in an inbox, where no guard sees it, for at most this part of a round."""
 
 
 class ClientDriver:
@@ -45,11 +43,9 @@ class ClientDriver:
         self.generator = generator
         self._kernel = kernel
         self._objects = objects
-        waits_us = np.full(kernel.node_count, config.round_interval_us // _WAIT_DIVISOR)
-        for entry in spec.draw_schedule().byzantine:
-            if entry.spec.behavior == "censor" and entry.spec.delay_ms is not None:
-                waits_us[list(entry.nodes)] = 0  # its delay counts from the step
-        self._model = kernel.node_count, FRAME_BYTES, *costs.payload_rates, _MIN_WAIT_US, waits_us
+        rates = costs.list_submit_rates(config)
+        waits_us = compute_answer_wait_us(config), list_submit_waits_us(spec, config)
+        self._model = kernel.node_count, FRAME_BYTES, *rates, *waits_us
         self._submits = np.zeros((0, submit_row.WIDTH), np.int64)
         self._replace_requests(0)
 

@@ -8,7 +8,8 @@ from collections.abc import Iterable, Sequence
 
 from msgspec.msgpack import encode
 
-from gact.crypto.scheme import SignatureScheme
+from gact.core.config import ClusterConfig
+from gact.crypto.scheme import MIN_PARALLEL_COUNT, SignatureScheme
 from gact.replication.messages.blocks import Certificates, Header, Proposal
 from gact.replication.messages.clients import Acknowledgement, ReadResults, Redirect
 from gact.replication.messages.finalization import Finalization, FinalizeQuery, FinalizeVote
@@ -66,6 +67,7 @@ class CostModel:
         self.execute_command_ns = round(1000 * cpu.execute_command_us)
         # The time per message, the bytes per microsecond, and the time per signature.
         self.payload_rates = cpu.receive_us, cpu.payload_mb_per_s, cpu.verify_us
+        self._parallel_speedup = cpu.parallel_verify_speedup
 
         receive_us = round(cpu.receive_us)
         share_us = round(cpu.receive_us + cpu.aggregate_share_us)
@@ -134,11 +136,26 @@ class CostModel:
         _, cost_us = self._measure_payload(size_bytes, _count_sessions(proposal.requests))
         return cost_us, round(size_bytes / bytes_per_us)
 
+    def list_submit_rates(self, config: ClusterConfig) -> tuple[float, float, float, float]:
+        """Return `payload_rates` for submits, and the time per signature of one that goes ahead.
+
+        A node checks all sessions' requests together, and each once. Those that go ahead are
+        charged with the current leader's blocks, except for the last round's.
+        """
+        verify_us = self._compute_verify_us(config.session_count)
+        return *self.payload_rates[:2], verify_us, verify_us / config.views.round_count
+
+    def _compute_verify_us(self, signature_count: int) -> float:
+        """Return the elapsed time per signature."""
+        is_parallel = signature_count >= MIN_PARALLEL_COUNT
+        return self.payload_rates[2] / (self._parallel_speedup if is_parallel else 1)
+
     def _count_header_bytes(self, header: Header) -> int:
         return self._header_bytes + self._qc_bytes * (header.get_commit_qc() is not None)
 
     def _measure_payload(self, size_bytes: int, signature_count: int) -> tuple[int, int]:
-        receive_us, bytes_per_us, verify_us = self.payload_rates
+        receive_us, bytes_per_us, _ = self.payload_rates
+        verify_us = self._compute_verify_us(signature_count)
         cost_us = receive_us + size_bytes / bytes_per_us + signature_count * verify_us
         return size_bytes, round(cost_us)
 
