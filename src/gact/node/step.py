@@ -1,10 +1,11 @@
 """The node as a step function. It has no clock, no I/O and no randomness."""
 
 from collections.abc import Sequence
-from operator import attrgetter, is_
+from operator import is_
 from typing import Any, Protocol
 
 from msgspec import Struct
+from msgspec.structs import astuple
 
 from gact.core.effects import Counters, Effect, TraceEvent
 from gact.core.environment import Environment, Routine, RoutineResult
@@ -23,7 +24,7 @@ from gact.replication.shared import SharedWork
 
 _MIN_REPORTED_LATENESS_MS = 16
 _GUARD = Routine("guard", ControlState())
-_get_state_fields = attrgetter(*ReplicaState.__struct_fields__)
+_STATE_FIELDS = slice(-len(ReplicaState.__struct_fields__), None)  # among those of a `Replica`
 
 
 class NodeState(Struct, frozen=True, cache_hash=True):
@@ -79,7 +80,7 @@ class CorrectLogic:
             effects.extend(_report_lateness(environment))
             mode = self.update_parameters(observation, values, environment, effects)
 
-        fields = _get_state_fields(previous)
+        fields = astuple(previous)
         replica = Replica(shared, shared.config, environment, effects, update_parameters, *fields)
         if (handler := shared.protocol.handlers.get(type(event))) is not None:
             handler(replica, event)
@@ -90,7 +91,7 @@ class CorrectLogic:
             debts_ms = None if event.nonce is None else event.recovered.counters
             environment.call_routine(_GUARD, self._start_guard, debts_ms, ())
             shared.protocol.start_replica(replica, event.recovered, event.nonce)
-        next_fields = _get_state_fields(replica)
+        next_fields = astuple(replica)[_STATE_FIELDS]
         if mode == state.mode and all(map(is_, next_fields, fields)):
             return state, effects
         current, view = ReplicaState(*next_fields), replica.entry.view

@@ -6,6 +6,7 @@ would be read one evaluation too soon, and the next evaluation would be a miss.
 
 from collections.abc import Iterator
 from functools import partial
+from typing import Any
 
 import numpy as np
 from msgspec import Struct
@@ -14,6 +15,7 @@ from gact.advisors.calls import call_kernels
 from gact.advisors.calls.call_kernels import (
     FIELD_COUNT,
     FIRST_REPORT_TIME,
+    LAST_ARRIVAL_TIME,
     OMITTED_COUNT,
     QUEUED_COUNT,
     REPORTER_COUNT,
@@ -66,7 +68,7 @@ class Deliveries(Struct, frozen=True):
                 hint = bind_words(hint, partial(self.words.item, row))
             yield node, encode_hint_record(hint)
 
-    def write_rows(self, pairs: IntArray, output: IntArray) -> None:
+    def write_rows(self, pairs: Any, output: IntArray) -> None:
         """Copy `rows` to `output`, with each hint's row of `pairs` instead of its index."""
         _KERNELS.substitute_hints(self.rows, len(self.rows), pairs, output)
 
@@ -98,7 +100,7 @@ class Call:
         self._observation_times_us: list[int] = []  # per entry of `_hints`
         self._oldest_observation_us = NEVER
         self._round_interval_us = round_interval_us
-        self._excess = ExcessLines(node_count)
+        self._excess: ExcessLines | None = None  # few calls have any
         self.remaining_whole_bytes = MAX_WHOLE_BYTES  # for hints that compaction would change
 
     def add_reporters(self, reports: IntArray, start: int, due_round: int) -> int:
@@ -156,6 +158,7 @@ class Call:
         )
         if may_overflow:
             counts = self._table[OMITTED_COUNT * self._node_count :][: self._node_count]
+            self._excess = self._excess or ExcessLines(self._node_count)
             self._excess.add_line(hint.raw, targets, counts[targets])
             counts[targets] = 0
         if added_count:
@@ -187,14 +190,14 @@ class Call:
     @property
     def has_excess(self) -> bool:
         """Whether a line that was not queued has no record yet."""
-        return self._excess.has_lines
+        return self._excess is not None and self._excess.has_lines
 
     def add_omissions(self, undecoded_count: int = 0) -> None:
         """Queue the records of each node's excess lines, within the first interval's budget.
 
         An earlier version's log of answers has only the `undecoded_count` of some lines.
         """
-        records = list(self._excess.take_records()) if self.has_excess else []
+        records = list(self._excess.take_records()) if self._excess and self.has_excess else []
         if undecoded_count:
             records.append((encode_omission(undecoded_count), np.arange(self._node_count)))
         for record, nodes in records:
@@ -204,7 +207,9 @@ class Call:
         """Return the records of a later interval, which wait for no node's report."""
         hints: list[ReceivedHint] = []
         rows = []
-        for record, nodes in self._excess.take_records(is_new_interval=True):
+        for record, nodes in (
+            self._excess.take_records(is_new_interval=True) if self._excess else ()
+        ):
             rows += [(node, arrival_us, len(hints)) for node in nodes.tolist()]
             hints.append(decode_hint(record))
         return Deliveries(np.array(rows, np.int64), hints) if rows else None
@@ -238,7 +243,8 @@ class Call:
 
         Return the hints to which `rows` then refer.
         """
-        if rows[:, 1].max() - self._oldest_observation_us <= self._round_interval_us:
+        last_us = self._table.item(LAST_ARRIVAL_TIME - TOTAL_COUNT)
+        if last_us - self._oldest_observation_us <= self._round_interval_us:
             return self._hints
         indexes: dict[tuple[int, int], int] = {}
         for row, (_, arrival_us, index) in enumerate(rows.tolist()):

@@ -22,7 +22,7 @@ Queues = NDArray[np.int32]
 
 _HAS_REPORTED, _IS_COUNTED, QUEUED_COUNT, _SENT_COUNT, _REPORT_TIME, OMITTED_COUNT = range(6)
 FIELD_COUNT = 6
-REPORTER_COUNT, FIRST_REPORT_TIME, TOTAL_COUNT = range(3)
+REPORTER_COUNT, FIRST_REPORT_TIME, LAST_ARRIVAL_TIME, TOTAL_COUNT = range(4)
 _ZERO, _MINUS, _COMMA, _OPENING, _CLOSING, _SPACE = b"0-,[] "
 _MAX_DIGIT_COUNT = 18  # of an int64
 
@@ -104,7 +104,7 @@ def dequeue_hints(
     rows: IntArray,
 ) -> int:
     """Write the reporters' unsent hints as (node, arrival time, hint index); return the count."""
-    count = 0
+    count = last_us = 0
     for node in range(node_count):
         if table[_HAS_REPORTED * node_count + node]:
             arrival_us = max(ready_us, table[_REPORT_TIME * node_count + node] + min_delay_us)
@@ -112,8 +112,9 @@ def dequeue_hints(
             for position in range(table[_SENT_COUNT * node_count + node], length):
                 rows[3 * count], rows[3 * count + 1] = node, arrival_us
                 rows[3 * count + 2] = queues[position * node_count + node]
-                count += 1
+                count, last_us = count + 1, max(last_us, arrival_us)
             table[_SENT_COUNT * node_count + node] = length
+    table[FIELD_COUNT * node_count + LAST_ARRIVAL_TIME] = last_us
     return count
 
 

@@ -119,12 +119,16 @@ class ChoiceChecker:
     def _iterate_baseline_relays(self, leader: int, payload: SentPayload) -> Iterator[int]:
         """A group's relay rotates by view. It is a signer of the parent's QC, if there is one."""
         view = self._protocol.get_view(payload.round)
-        voter_bits = int.from_bytes(payload.parent_voters, "little")
+        voter_bits = int.from_bytes(payload.parent_voters, "little") & ~(1 << leader)
         for group in self._protocol.relay_groups:
             start = view % len(group)
-            nodes = [node for node in group[start:] + group[:start] if node != leader]
-            if nodes:
-                yield next((node for node in nodes if voter_bits >> node & 1), nodes[0])
+            nodes = group[start:] + group[:start]
+            for node in nodes:
+                if voter_bits >> node & 1:
+                    yield node
+                    break
+            else:
+                yield from [node for node in nodes if node != leader][:1]
 
     def _list_peers(self, decisions: Decisions, rows: IntArray) -> list[tuple[int, ...]]:
         """Return the peers in force at each of the segment's `rows`."""

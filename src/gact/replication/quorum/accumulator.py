@@ -12,6 +12,7 @@ import numpy as np
 from gact.core.environment import Environment, MessageTable, Register, Table
 from gact.core.local import get_minimum, read_exact
 from gact.crypto.scheme import MAX_SIGNATURE_BYTES
+from gact.crypto.signer_groups import find_members, list_distinct
 from gact.replication.messages.rounds import SignedShare
 from gact.replication.messages.unions import Encapsulated, ShareMessage
 from gact.replication.quorum.certificates import MAX_TC_GROUP_COUNT
@@ -103,30 +104,31 @@ class Accumulator:
         If the aggregate is invalid, ban and remove at least one sender.
         """
         environment = replica.environment
-        groups = environment.read_table(self._groups) + NO_GROUP
-        candidates = sorted(group for group in set(groups.tolist()) if group >= min_group)
+        offsets = environment.read_table(self._groups)
+        candidates = sorted(
+            [item for item in list_distinct(offsets) if item >= min_group - NO_GROUP]
+        )
         if len(candidates) > MAX_TC_GROUP_COUNT:
-            candidates.sort(key=lambda group: -(groups == group).sum())
-        members = {group: groups == group for group in sorted(candidates[:MAX_TC_GROUP_COUNT])}
-        senders = np.concatenate([is_member.nonzero()[0] for is_member in members.values()])
+            candidates.sort(key=lambda offset: -(offsets == offset).sum())
+        bitmaps, members = {}, []
+        for offset in sorted(candidates[:MAX_TC_GROUP_COUNT]):
+            bitmaps[offset + NO_GROUP], nodes = find_members(offsets, offset)
+            members.append(nodes)
+        senders = members[0] if len(members) == 1 else np.concatenate(members)
         if len(senders) < (min_signer_count or replica.config.quorum):
             return None
-        bitmaps = {
-            group: np.packbits(is_member, bitorder="little").tobytes()
-            for group, is_member in members.items()
-        }
         signature = environment.aggregate_shares(self._messages, senders)
         statements = [(get_statement(group), bitmap) for group, bitmap in bitmaps.items()]
         if replica.shared.scheme.verify_aggregate(statements, signature):
             return bitmaps, signature
-        for (statement, _), is_member in zip(statements, members.values(), strict=True):
+        for (statement, _), nodes in zip(statements, members, strict=True):
             shares = [
                 SignedShare(node, statement, *environment.read_share(self._messages, node))
-                for node in is_member.nonzero()[0].tolist()
+                for node in nodes.tolist()
             ]
             audit_shares(replica, shares)
         environment[self._has_failed] = 1
-        is_removed = (environment.read_table(BANNED) > 0) & (groups != NO_GROUP)
+        is_removed = (environment.read_table(BANNED) > 0) & (offsets != 0)
         self._remove_senders(environment, is_removed.nonzero()[0].tolist())
         return None
 

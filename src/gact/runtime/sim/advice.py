@@ -4,6 +4,7 @@ Mailboxes are timed, so the reports can wait until one makes a call due, or unti
 its mailbox again.
 """
 
+from array import array
 from functools import partial
 
 import numpy as np
@@ -61,17 +62,16 @@ class AdviceDriver:
     def _deliver_hints(self, deliveries: Deliveries) -> None:
         kernel, objects = self._kernel, self._objects
         hints, row_count = deliveries.hints, len(deliveries.rows)
-        object_ids = np.empty((len(hints), 2), np.int64)
+        object_ids = array("q", bytes(16 * len(hints)))  # pairs of a hint and its trace entry
         is_sparse = 16 * len(hints) > row_count  # as with a hint per node: most are not in `rows`
         for index in set(deliveries.rows[:, 2].tolist()) if is_sparse else range(len(hints)):
             hint = hints[index]
-            object_ids[index, 0] = objects.intern_object(hint)
-            object_ids[index, 1] = objects.intern_object(entries.Delivery(hint.get_traced_bytes()))
+            object_ids[2 * index] = objects.intern_object(hint)
+            object_ids[2 * index + 1] = objects.intern_object(
+                entries.Delivery(hint.get_traced_bytes())
+            )
         slot_count = 0 if deliveries.words is None else deliveries.words.shape[1]
         kernel.reserve_space(row_count)
-        added_count = np.bincount(deliveries.rows[:, 0]).max()
-        pending_count = kernel.arrays.processes["hint_count"].max()
-        kernel.grow_array("mailboxes", int(pending_count + added_count), axis=1)
         effects = kernel.grow_array("effects", row_count * (1 + slot_count))
         deliveries.write_rows(object_ids, effects)
         if deliveries.words is not None:

@@ -5,12 +5,13 @@ their initial state recur, so they have a region of their own that is dropped on
 or when one of them refers to an object that is not retained.
 """
 
-from itertools import chain, compress, count, islice
+from itertools import chain, compress, count, islice, repeat
+from operator import is_
 from typing import Any
 
 from gact.runtime.sim.kernel import layout
 from gact.runtime.sim.kernel.layout import IMMEDIATE, NONE
-from gact.runtime.sim.kernel.machine import Kernel, pack_words
+from gact.runtime.sim.kernel.machine import Kernel, get_packer
 from gact.runtime.sim.symbols import Symbol, Tape
 
 _RECURRING_ROW_COUNT = 1 << 15
@@ -24,7 +25,7 @@ _OBJECT_INSTRUCTIONS = frozenset(
 def build_leaf(tape: Tape, state_id: int, words: list[Any]) -> list[int]:
     """Return the instructions that end a branch with the effects in `words`."""
     effect_count = len(words) >> 2
-    positions = [position for position, word in enumerate(words) if type(word) is Symbol]
+    positions = [*compress(count(), map(is_, map(type, words), repeat(Symbol)))]
     for position in positions:
         words += (position, words[position].slot, 0, 0)
         words[position] = 0
@@ -68,15 +69,16 @@ class CodeStore:
             self.retained_ids.clear()
 
     def _select_branch(self, tape: Tape) -> list[int]:
-        frames = self._kernel.arrays.frames
-        if frames["failed_query"].item(tape.depth) == NONE:
+        views = self._kernel.views
+        if views.failed_queries[tape.depth] == NONE:
             return tape.words
         is_query = map(layout.QUERY.__and__, tape.words[::4])
         positions = compress(count(0, 4), is_query)
-        query_count = frames["query_count"].item(tape.depth)
-        return tape.words[next(islice(positions, query_count, None)) :]
+        return tape.words[next(islice(positions, views.query_counts[tape.depth], None)) :]
 
     def _write_words(self, position: int, words: list[int]) -> int:
-        code = self._kernel.grow_array("code", position + (len(words) >> 2))
-        pack_words(code, position, words)
+        kernel, word_count = self._kernel, len(words)
+        if 4 * position + word_count > len(kernel.views.code):
+            kernel.grow_array("code", position + (word_count >> 2))
+        get_packer(word_count)(kernel.views.code, 32 * position, *words)
         return position

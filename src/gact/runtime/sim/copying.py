@@ -97,6 +97,8 @@ class GraphCopier:
                 return item.copy()
             case memoryview() if item.readonly:
                 return item
+            case memoryview(obj=np.ndarray() as array) if item.shape == array.shape:
+                return self.copy_object(array).data
             case Path():
                 return self._copy_path(item)
             case FunctionType():

@@ -30,11 +30,12 @@ from gact.core.local import (
     read_exact,
     select_value,
 )
+from gact.crypto.signer_groups import list_distinct
 from gact.crypto.tokens import TokenScheme
 from gact.guard.hints import bind_words, separate_omissions
 from gact.runtime.sim.kernel import layout, loop
-from gact.runtime.sim.kernel.layout import ADDRESS_BITS, NONE
-from gact.runtime.sim.kernel.machine import Exit, Kernel
+from gact.runtime.sim.kernel.layout import ADDRESS_BITS, CALL_WIDTH, FIRST_VALUE, NONE, VALUE_COUNT
+from gact.runtime.sim.kernel.machine import Exit, Kernel, get_packer
 from gact.runtime.sim.objects import ObjectTable
 from gact.runtime.sim.routines import Call, CallEffects, CallOutcome
 from gact.runtime.sim.shares import PlaceholderSigner, aggregate_group, resolve_share
@@ -60,9 +61,6 @@ class SimEnvironment(Environment):
     """
 
     share_signer = PlaceholderSigner()
-    arguments: Sequence[int] = ()
-    _call_count = 0
-    _has_mailbox = True
 
     def __init__(
         self,
@@ -76,28 +74,34 @@ class SimEnvironment(Environment):
         self._kernel = kernel = runtime.kernel
         self._run_call = run_call
         self._call = call
+        self._call_count = 0
         self.tape = tape
-        _, node, _, _, _, self.now_us, self.sender, self.deadline_us, self._input = event
-        self._node = self.node_id = node
-        self._registers = kernel.arrays.registers[node].data
-        self._columns = kernel.columns[NONE if call is None else call.column]
+        _, node, _, _, _, now_us, sender, deadline_us, item = event
+        self._node = node
+        self._registers = kernel.view_registers(node)
         self.words: list[Any] = []  # the effects that write to tables and to the mailbox
         self._writes: dict[Table, list[tuple[int | None, int]]] = {}  # None: all indexes
-        if call is not None:
-            self._has_mailbox = call.routine.has_mailbox
-            start = call.depth * layout.VALUE_COUNT + layout.FIRST_VALUE
-            self.arguments = kernel.arrays.values[start : start + call.argument_count].tolist()
+        self._values: dict[Cell, Any] = {}  # those that a recorded frame has read or written
+        values = [node, now_us, sender, deadline_us, item]
+        if call is None:
+            self._columns, self._has_mailbox = kernel.columns[NONE], True
+        else:
+            self._columns, self._has_mailbox = kernel.columns[call.column], call.routine.has_mailbox
+            start = call.depth * VALUE_COUNT + FIRST_VALUE
+            values += kernel.views.values[start : start + call.argument_count].tolist()
         if tape is not None:
-            self._values: dict[Cell, Any] = {}  # those that the frame has read or written
-            symbols = tape.create_symbols([node, *event[5:], *self.arguments])
-            self.node_id, self.now_us, self.sender, self.deadline_us, self._input = symbols[:5]
-            self.arguments = symbols[5:]
+            values = tape.create_symbols(values)
+        self.node_id, self.now_us, self.sender, self.deadline_us, self._input = values[:FIRST_VALUE]
+        self.arguments = values[FIRST_VALUE:]
 
     def __getitem__(self, register: Cell) -> Any:
         tape = self.tape
         if tape is not None and register in self._values:
             return self._values[register]
-        column = self._columns.get(register) or self._add_column(register)
+        try:
+            column = self._columns[register]
+        except KeyError:
+            column = self._add_column(register)
         if tape is None or tape.specific_position is not None:
             return self._registers[column]
         slot = next(tape.slots)
@@ -106,7 +110,10 @@ class SimEnvironment(Environment):
         return value
 
     def __setitem__(self, register: Cell, value: Any) -> None:
-        column = self._columns.get(register) or self._add_column(register)
+        try:
+            column = self._columns[register]
+        except KeyError:
+            column = self._add_column(register)
         if self.tape is None:
             try:
                 self._registers[column] = value
@@ -155,13 +162,17 @@ class SimEnvironment(Environment):
             tape.is_closed = False
         index = self._call_count
         self._call_count = index + 1
-        if index == kernel.logged_counts.item(depth):
-            kernel.reserve_calls(index + 1)
+        if index == kernel.views.logged_counts[depth]:
+            if index >= kernel.call_count:
+                kernel.reserve_calls(index + 1)
             self._run_call(call_id, tape is None or tape.specific_position is not None)
-            self._registers = kernel.arrays.registers[self._node].data  # it may have grown
-        log = kernel.arrays.call_log
-        outcome: CallOutcome = objects.items[log.item(depth, index, layout.CALL_OUTCOME)]
-        row = log[depth, index, : layout.CALL_FIRST_RESULT + outcome.result_count].tolist()
+            self._registers = kernel.view_registers(self._node)  # they may have grown
+        log, start = (
+            kernel.views.call_log,
+            (depth * kernel.views.max_call_count + index) * CALL_WIDTH,
+        )
+        outcome: CallOutcome = objects.items[log[start + layout.CALL_OUTCOME]]
+        row = log[start : start + layout.CALL_FIRST_RESULT + outcome.result_count].tolist()
         if tape is not None and tape.specific_position is None:
             row = tape.add_call(call_id, arguments, row)
         if output is not None:
@@ -176,10 +187,9 @@ class SimEnvironment(Environment):
         """`check_integers` is slow, so it only raises the errors."""
         if len(arguments) > MAX_CALL_VALUE_COUNT:
             check_integers(arguments)
-        values: Any = self._kernel.arrays.values
-        offset = 8 * (depth * layout.VALUE_COUNT + layout.FIRST_VALUE)
+        offset = 8 * (depth * VALUE_COUNT + FIRST_VALUE)
         try:
-            struct.pack_into(f"{len(arguments)}q", values, offset, *arguments)
+            get_packer(len(arguments))(self._kernel.views.values, offset, *arguments)
         except struct.error:
             check_integers(arguments)
             raise
@@ -224,8 +234,7 @@ class SimEnvironment(Environment):
         column = self._columns.get(table) or self._add_column(table)
         value: int = 0
         if offset := self._registers[column]:
-            stride = kernel.arrays.columns["stride"].item(column)
-            value = kernel.arrays.arena.item(offset + exact_index * stride)
+            value = kernel.views.arena[offset + exact_index * kernel.views.strides[column]]
         if tape is not None:
             value = tape.add_load(layout.LOAD_TABLE, column, index, value)
         for written_index, written in self._writes.get(table, ()):
@@ -275,9 +284,9 @@ class SimEnvironment(Environment):
 
     def aggregate_shares(self, table: MessageTable, indexes: IntArray) -> bytes:
         scheme, items = self._runtime.scheme, self._runtime.objects.items
-        retained = self.read_table(table)[indexes]
+        retained = self.read_table(table).take(indexes)
         messages, signers = retained >> ADDRESS_BITS, retained & _ADDRESS_MASK
-        message_ids = set(messages.tolist())
+        message_ids = list_distinct(messages)
         shares = [
             aggregate_group(
                 scheme,
@@ -319,5 +328,5 @@ class SimEnvironment(Environment):
 
     def _add_column(self, item: Cell | Table | Routine) -> int:
         column = self._kernel.add_column(NONE if self._call is None else self._call.column, item)
-        self._registers = self._kernel.arrays.registers[self._node].data
+        self._registers = self._kernel.view_registers(self._node)
         return column

@@ -332,9 +332,9 @@ class Simulation:
         self.steps.collect_garbage()
         self.disks.release_files()
         held_ids = [item for rows in self._held_effects.values() for item in rows[:, 1].tolist()]
-        self._objects.collect_garbage([*held_ids, *self.steps.code.retained_ids])
+        live_items = self._objects.collect_garbage([*held_ids, *self.steps.code.retained_ids])
         self._clients.release_requests()
-        self._spiller.spill_old_data(self._objects.items)
+        self._spiller.spill_old_data(live_items)
 
     def _find_leader(self) -> int:
         first = (0, self._shared.schedule.get_baseline_leader(1))

@@ -96,7 +96,7 @@ class StepExecutor:
         if tape is not None:
             tape.is_closed = True
         if results:
-            check_integers(get_values(results))
+            check_integers(results if tape is None else get_values(results))
         if effects:
             if call.depth > 1 or not ROUTINE_EFFECT_TYPES.issuperset(map(type, effects)):
                 raise TypeError(f"the routine {call.routine.name} must not return {effects}")
@@ -144,7 +144,8 @@ class StepExecutor:
         kernel, words = self._runtime.kernel, environment.words
         has_space = next(tape.slots) <= _MAX_VALUE_COUNT
         if tape.specific_position is None and has_space:
-            kernel.grow_array("effects", len(words) >> 2)
+            if len(words) > len(kernel.views.effects):
+                kernel.grow_array("effects", len(words) >> 2)
             command = loop.ADD_PROGRAM, add_branch(tape, build_leaf(tape, state_id, words)), 0
         else:
             environment.stop_recording()

@@ -39,9 +39,7 @@ class Tape:
 
     def create_symbols(self, values: Sequence[int]) -> list[Any]:
         """Give each of `values` the next slot."""
-        start = next(self.slots)
-        self.slots = count(start + len(values))
-        return [*map(Symbol, repeat(self), count(start), values)]
+        return [*map(Symbol, repeat(self, len(values)), self.slots, values)]
 
     def add_load(self, operation: int, source: int, index: Any, value: int) -> Any:
         """Return the symbol for `value`, which the kernel reads from `source` at `index`."""
@@ -100,24 +98,25 @@ def _define_arithmetic(
 
     def apply_operation(self: "Symbol", other: Any) -> Any:
         tape = self.tape
+        if type(other) is Symbol:
+            code, operand, value = operation, other.slot, other.value
+        elif isinstance(other, int) and other.bit_length() < 64:
+            if other == identity:
+                return self
+            code, operand, value = immediate, other, other
+        else:
+            return compute(self.read_exact(), other)
         try:
-            if type(other) is Symbol:
-                result, code, other = compute(self.value, other.value), operation, other.slot
-            elif isinstance(other, int) and other.bit_length() < 64:
-                if other == identity:
-                    return self
-                result, code = compute(self.value, other), immediate
-            else:
-                return compute(self.read_exact(), other)
+            value = compute(self.value, value)
         except (ArithmeticError, MemoryError, ValueError):
             tape.mark_specific()  # the step may catch the error
             raise
-        if tape.specific_position is None and result.bit_length() < 64:
+        if tape.specific_position is None and value.bit_length() < 64:
             slot = next(tape.slots)
-            tape.words += (code, slot, self.slot, other)
-            return Symbol(tape, slot, result)
+            tape.words += (code, slot, self.slot, operand)
+            return Symbol(tape, slot, value)
         tape.mark_specific()
-        return result
+        return value
 
     return apply_operation
 
@@ -141,10 +140,6 @@ def _define_comparison(
         return result
 
     return compare_values
-
-
-def _define_flag(results: int, compute: Callable[[Any, Any], bool]) -> Any:
-    return _define_arithmetic(COMPARE | results, lambda left, right: int(compute(left, right)))
 
 
 class Symbol(LocalSymbol, eq=False, gc=False):
@@ -171,11 +166,15 @@ class Symbol(LocalSymbol, eq=False, gc=False):
     __and__ = __rand__ = _define_arithmetic(layout.AND, operator.and_)
     __lshift__ = _define_arithmetic(layout.SHIFT_LEFT, operator.lshift)
     _count_bits = _define_arithmetic(layout.BIT_LENGTH, lambda left, _: left.bit_length())
-    get_minimum: ClassVar[Any] = _define_arithmetic(layout.MINIMUM, min)
-    get_maximum: ClassVar[Any] = _define_arithmetic(layout.MAXIMUM, max)
-    flag_less: ClassVar[Any] = _define_flag(LESS, operator.lt)
-    flag_greater: ClassVar[Any] = _define_flag(GREATER, operator.gt)
-    flag_different: ClassVar[Any] = _define_flag(LESS | GREATER, operator.ne)
+    get_minimum: ClassVar[Any] = _define_arithmetic(layout.MINIMUM, lambda x, y: x if x < y else y)
+    get_maximum: ClassVar[Any] = _define_arithmetic(layout.MAXIMUM, lambda x, y: x if x > y else y)
+    flag_less: ClassVar[Any] = _define_arithmetic(COMPARE | LESS, lambda x, y: 1 if x < y else 0)
+    flag_greater: ClassVar[Any] = _define_arithmetic(
+        COMPARE | GREATER, lambda x, y: 1 if x > y else 0
+    )
+    flag_different: ClassVar[Any] = _define_arithmetic(
+        COMPARE | LESS | GREATER, lambda x, y: 1 if x != y else 0
+    )
     __lt__ = _define_comparison(LESS, operator.lt)
     __le__ = _define_comparison(LESS | EQUAL, operator.le)
     __gt__ = _define_comparison(GREATER, operator.gt)

@@ -5,7 +5,7 @@ window, and does not reach the trace.
 """
 
 from collections.abc import Hashable, Sequence
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import numpy as np
 from msgspec import Struct
@@ -13,13 +13,19 @@ from msgspec.structs import replace
 
 from gact.arrays import IntArray
 from gact.evidence.entries import RecordedOutcome
+from gact.native.loader import KernelModule
 from gact.runtime.sim.kernel.layout import TIMER_OBJECT
 from gact.runtime.sim.symbols import Symbol
+
+if TYPE_CHECKING:
+    from gact.runtime.sim import window_kernels as kernels
+else:
+    kernels = KernelModule("gact.runtime.sim.window_kernels")
 
 WINDOW_ENTRY_ID = TIMER_OBJECT
 """The object id in a row with a window. No trace entry has it."""
 
-_ROW_TYPE = np.dtype((np.void, 16))  # NumPy selects whole rows much faster as single items
+_SLOT_COUNT = 1 << 12
 
 
 class _Template(Struct, frozen=True, gc=False):
@@ -41,14 +47,13 @@ def extract_window(outcome: RecordedOutcome) -> tuple[Hashable, int | None]:
 
 
 def insert_windows(items: list[Any], rows: IntArray) -> tuple[Sequence[Any], IntArray]:
-    """Return the entries and the rows of the trace. `rows` refer to `items`."""
-    is_window = rows[:, 0] >> 32 == WINDOW_ENTRY_ID
-    indexes = np.flatnonzero(is_window)
-    words, sizes = rows[indexes + 1, 0], np.unique(rows[indexes, 1])
-    keys = (words >> 32) * len(sizes) + sizes.searchsorted(rows[indexes, 1])
-    distinct_keys, entries = np.unique(keys), items.copy()
-    rows[indexes + 1, 0] = distinct_keys.searchsorted(keys) + len(items) << 32 | words & 0xFFFFFFFF
-    for key in distinct_keys.tolist():
-        template, size_bytes = items[key // len(sizes)], sizes.item(key % len(sizes))
+    """Return the entries and the rows of the trace. `rows` refer to `items`, and are reused."""
+    slots, pairs = np.zeros(_SLOT_COUNT, np.int64), np.empty((len(rows) // 2 + 1, 2), np.int64)
+    count = kernels.merge_rows(
+        rows, len(rows), WINDOW_ENTRY_ID, len(items), slots, _SLOT_COUNT - 1, pairs
+    )
+    entries = items.copy()
+    for template_id, size_bytes in pairs[1 : 1 + pairs.item(0)].tolist():
+        template = items[template_id]
         entries.append(replace(template.outcome, **dict.fromkeys(template.field_names, size_bytes)))
-    return entries, rows.view(_ROW_TYPE).ravel()[~is_window].view(np.int64).reshape(-1, 2)
+    return entries, rows[:count]

@@ -186,7 +186,7 @@ RUN = _create_dtype(
     "free_page free_event_count free_report free_report_count "
     "row_count report_count memo_count "
     "max_disk_count arena_count column_count timer_count "
-    "margin disk_margin arena_margin held_count "
+    "margin disk_margin arena_margin held_count max_hint_count "
     # The advisor: the kernel returns only for a report that can make a call due.
     "cleared_count needs_advisor due_round missing_timeout_count timeout_expiry_us "
     "node_count memoize send_us retransmit_us max_queue_us spare_arrival_row first_stage "

@@ -62,6 +62,8 @@ def execute_command(arrays: Arrays, command: int, time_us: int, first: int, seco
     elif command == RESUME_NODES:
         processes.resume_nodes(arrays, time_us)
     elif command == DELIVER_HINTS:
+        if not processes.has_mailbox_space(arrays, count=first):
+            return layout.NEEDS_SPACE
         processes.deliver_hints(arrays, count=first, slot_count=second)
     elif command == SEND_SUBMITS:
         inboxes.send_submits(arrays, time_us, count=first)

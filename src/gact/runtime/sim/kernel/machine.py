@@ -6,6 +6,7 @@ from functools import cache
 from typing import Any
 
 import numpy as np
+from msgspec.structs import astuple
 from numpy.typing import NDArray
 
 from gact.core.environment import NEVER, MessageTable, Register, Routine, Table, Timer, Variable
@@ -31,13 +32,25 @@ def load_entry_point() -> Callable[..., int]:
     return entry_point
 
 
-def pack_words(array: Any, row: int, words: Sequence[int]) -> None:
-    """Write rows of four words. NumPy takes three times as long to convert a list."""
-    _get_packer(len(words))(array, 32 * row, *words)
+class Views:
+    """The words that each step accesses. A NumPy index takes four times as long as these."""
+
+    def __init__(self, arrays: Arrays) -> None:
+        self.exit, self.values = arrays.exit.data, arrays.values.data
+        self.code, self.effects = arrays.code.ravel().data, arrays.effects.ravel().data
+        self.arena, self.constants = arrays.arena.data, arrays.constants.data
+        self.registers, self.column_count = arrays.registers.ravel().data, arrays.registers.shape[1]
+        self.call_log, self.max_call_count = arrays.call_log.ravel().data, arrays.call_log.shape[1]
+        self.objects = arrays.objects.view(np.int64).data
+        self.offsets, self.strides = arrays.objects["offset"].data, arrays.columns["stride"].data
+        self.logged_counts = arrays.frames["logged_count"].data
+        self.failed_queries = arrays.frames["failed_query"].data
+        self.query_counts = arrays.frames["query_count"].data
 
 
 @cache
-def _get_packer(word_count: int) -> Callable[..., None]:
+def get_packer(word_count: int) -> Callable[..., None]:
+    """Return `pack_into` for so many words. NumPy takes three times as long to convert a list."""
     return struct.Struct(f"{word_count}q").pack_into
 
 
@@ -64,22 +77,25 @@ class Kernel:
         self.columns: dict[int, dict[_Named, int]] = {NONE: {}}  # by scope
         self.run["column_count"] = _ADJACENT_TIMER_COUNT + 1  # no column is 0, which is false
         self._item_count = self._disk_operation_count = 0
-        self._call_count = self._call_effect_count = 0
+        self.call_count = self._call_effect_count = 0
         self.reserve_space(16, 4)
 
     def rebind_arrays(self) -> None:
         """Point the compiled code at `arrays`, which are new or copied."""
         self.run = self.arrays.run[0]
-        self.logged_counts = self.arrays.frames["logged_count"]
         self._entry_point = load_entry_point()
-        self._table = np.zeros((len(_ARRAY_NAMES), 4), np.int64)  # each array's address and shape
-        for name in _ARRAY_NAMES:
-            self.replace_array(name, getattr(self.arrays, name))
+        self._update_addresses()
+
+    def _update_addresses(self) -> None:
+        table = np.zeros((len(_ARRAY_NAMES), 4), np.int64)  # each array's address and shape
+        for row, array in zip(table, astuple(self.arrays), strict=True):
+            row[: array.ndim + 1] = array.ctypes.data, *array.shape
+        self._table, self.views = table.data, Views(self.arrays)
 
     def call(self, command: int, time_us: int = 0, first: int = 0, second: int = 0) -> Exit:
         while True:
             self._entry_point(self._table, command, time_us, first, second)
-            result: Exit = self.arrays.exit.tolist()
+            result: Exit = self.views.exit.tolist()
             if result[0] not in _INTERNAL_REASONS:
                 return result
             if result[0] == layout.HAS_FAILED:
@@ -95,27 +111,27 @@ class Kernel:
 
     def reserve_calls(self, call_count: int, effect_count: int = 0) -> None:
         """Declare that a frame may make this many calls, and that one may have so many effects."""
-        if call_count > self._call_count or effect_count > self._call_effect_count:
-            self._call_count = max(self._call_count, call_count)
+        if call_count > self.call_count or effect_count > self._call_effect_count:
+            self.call_count = max(self.call_count, call_count)
             self._call_effect_count = max(self._call_effect_count, effect_count)
             self._update_margins()
 
     def _update_margins(self) -> None:
-        effect_count = self._call_count * self._call_effect_count
-        self.grow_array("call_log", self._call_count, axis=1)
+        effect_count = self.call_count * self._call_effect_count
+        self.grow_array("call_log", self.call_count, axis=1)
         self.grow_array("call_effects", effect_count)
         self.run["margin"] = 2 * self._item_count + effect_count + 4  # a bulk copy takes two events
         self.run["disk_margin"] = self._disk_operation_count + effect_count + 1
 
     def write_effects(self, words: Sequence[int] | NDArray[np.int64]) -> int:
         """Copy rows of four words to `effects`, and return their count."""
-        count, effects = len(words) >> 2, self.arrays.effects
-        if count > len(effects):
-            effects = self.grow_array("effects", count)
+        count = len(words) >> 2
+        if len(words) > len(self.views.effects):
+            self.grow_array("effects", count)
         if isinstance(words, np.ndarray):
-            effects.ravel()[: len(words)] = words
+            self.arrays.effects.ravel()[: len(words)] = words
         else:
-            pack_words(effects, 0, words)
+            get_packer(len(words))(self.views.effects, 0, *words)
         return count
 
     def add_column(self, scope: int, item: _Named) -> int:
@@ -151,6 +167,10 @@ class Kernel:
             self.run["timer_count"] += 1
         return column
 
+    def view_registers(self, node: int) -> memoryview:
+        count = self.views.column_count
+        return self.views.registers[node * count : (node + 1) * count]
+
     def view_table(self, node: int, column: int) -> NDArray[np.int64] | None:
         """Return None if the node has never written to the table."""
         offset = self.arrays.registers.item(node, column)
@@ -171,10 +191,7 @@ class Kernel:
 
     def replace_array(self, name: str, array: NDArray[Any]) -> None:
         setattr(self.arrays, name, array)
-        self._table[_ARRAY_NAMES.index(name), : array.ndim + 1] = (
-            array.ctypes.data,
-            *array.shape,
-        )
+        self._update_addresses()
 
     def group_held_input(self, node: int) -> None:
         """Order the input that waits for `node` by connection, as it lies in its sockets."""
@@ -197,6 +214,7 @@ class Kernel:
         self.grow_array("values", layout.FIRST_IMMEDIATE + len(self.arrays.code))
         self.grow_array("rows", run["row_count"] + margin)
         self.grow_array("arena", run["arena_count"] + run["arena_margin"])
+        self.grow_array("mailboxes", run["max_hint_count"], axis=1)
         self.grow_array("disk_logs", run["max_disk_count"] + run["disk_margin"], axis=1)
         if run["spare_arrival_row"] == NONE:
             for name in ("last_arrivals_us", "arrival_owners"):

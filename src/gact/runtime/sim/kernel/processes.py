@@ -64,6 +64,18 @@ def perform_write(
     return True
 
 
+def has_mailbox_space(arrays: Arrays, count: int) -> bool:
+    """Raise `max_hint_count` to what `deliver_hints` needs, and return whether that fits."""
+    run = arrays.run[0]
+    for row in range(count):
+        process = arrays.processes[arrays.effects[row, 0]]
+        process.hint_count += 1
+        run.max_hint_count = max(run.max_hint_count, process.hint_count)
+    for row in range(count):
+        arrays.processes[arrays.effects[row, 0]].hint_count -= 1
+    return bool(run.max_hint_count <= arrays.mailboxes.shape[1])
+
+
 def deliver_hints(arrays: Arrays, count: int, slot_count: int) -> None:
     """Deliver rows of (node, arrival time, hint, trace entry). The mailboxes must have space.
 
