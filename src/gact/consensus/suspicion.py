@@ -15,6 +15,7 @@ from gact.core.effects import Multicast, Send, TraceEvent
 from gact.core.environment import LONG_AGO, NEVER, Register, Table, Timer
 from gact.core.local import flag_different, get_maximum, get_minimum, read_exact, select_value
 from gact.core.views import (
+    RESERVED_VIEW_PERIOD,
     get_probe_interval_us,
     is_reserved_view,
 )
@@ -197,10 +198,11 @@ def _list_watched_views(config: ClusterConfig, view: int, extra_count: int = 0) 
     times_us = config.base_timeout_us, config.round_interval_us
     open_count = config.views.count_lookahead_views(config.base_timeout_us, *times_us) + extra_count
     reserved_count = config.views.count_lookahead_views(config.max_timeout_us, *times_us)
+    later_view = view + open_count + 1
+    reserved_view = later_view + -later_view % RESERVED_VIEW_PERIOD
     return [
-        view + offset
-        for offset in range(max(open_count, reserved_count) + 1)
-        if offset <= open_count or is_reserved_view(view + offset)
+        *range(view, later_view),
+        *range(reserved_view, view + reserved_count + 1, RESERVED_VIEW_PERIOD),
     ]
 
 

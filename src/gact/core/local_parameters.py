@@ -17,12 +17,11 @@ from gact.core.structs import add_hint_attributes, list_trace_attributes
 MAX_LOCAL_PEER_COUNT = 32
 
 TIMEOUT_MS = Register("timeout_ms")
-BINDING_TIMEOUT_MS = Register("binding_timeout_ms")
-SIGNAL_TIMEOUT_MS = Register("signal_timeout_ms")
+_BINDING_TIMEOUT_US = Register("binding_timeout_us", 1_000)
+_SIGNAL_TIMEOUT_US = Register("signal_timeout_us", 1_000)
 BATCH_LIMIT = Register("batch_limit")
 WINDOW_BYTES = Register("window_bytes", UNLIMITED_BYTES)
-# These are named as in `Parameters`.
-_NUMBERS = TIMEOUT_MS, BINDING_TIMEOUT_MS, SIGNAL_TIMEOUT_MS, BATCH_LIMIT, WINDOW_BYTES
+_NUMBERS = TIMEOUT_MS, _BINDING_TIMEOUT_US, _SIGNAL_TIMEOUT_US, BATCH_LIMIT, WINDOW_BYTES
 _PEERS = tuple(Register(f"peer_{index}") for index in range(MAX_LOCAL_PEER_COUNT))
 _REGISTERS = _NUMBERS + _PEERS
 
@@ -51,10 +50,27 @@ _COPIED_NAMES = [
 def split_parameters(parameters: Parameters) -> tuple[SharedParameters, list[int]]:
     """Return the value for SHARED_PARAMETERS, and the values for `store_local_values`."""
     fields = {name: getattr(parameters, name) for name in _COPIED_NAMES}
-    values = [getattr(parameters, register.name) for register in _NUMBERS]
+    timeout_ms = parameters.timeout_ms
+    values = [
+        timeout_ms,
+        _convert_timeout(_select_timeout(parameters.binding_timeout_ms, timeout_ms)),
+        _convert_timeout(
+            get_minimum(timeout_ms, _select_timeout(parameters.signal_timeout_ms, timeout_ms))
+        ),
+        parameters.batch_limit,
+        parameters.window_bytes,
+    ]
     if isinstance(peers := parameters.peers, LocalPeers):
         return SharedParameters(local_peer_count=len(peers), **fields), [*values, *peers]
     return SharedParameters(shared_peers=peers, **fields), values
+
+
+def _select_timeout(timeout_ms: int, default_ms: int) -> int:
+    return select_value(flag_less(0, timeout_ms), timeout_ms, default_ms)
+
+
+def _convert_timeout(timeout_ms: int) -> int:
+    return get_maximum(timeout_ms, 1) * 1_000
 
 
 def store_local_values(values: Sequence[int], environment: Environment) -> None:
@@ -83,13 +99,9 @@ def load_peers(environment: Environment) -> tuple[int, ...]:
 
 def get_binding_timeout_us(environment: Environment) -> int:
     """Return how long the leader may be silent before the node gives up the view."""
-    binding_ms = environment[BINDING_TIMEOUT_MS]
-    timeout_ms = select_value(flag_less(0, binding_ms), binding_ms, environment[TIMEOUT_MS])
-    return get_maximum(timeout_ms, 1) * 1_000
+    return environment[_BINDING_TIMEOUT_US]
 
 
 def get_signal_timeout_us(environment: Environment) -> int:
     """Return when the node signals, provided that this is before the binding timeout."""
-    timeout_ms, signal_ms = environment[TIMEOUT_MS], environment[SIGNAL_TIMEOUT_MS]
-    signal_ms = select_value(flag_less(0, signal_ms), signal_ms, timeout_ms)
-    return get_maximum(get_minimum(timeout_ms, signal_ms), 1) * 1_000
+    return environment[_SIGNAL_TIMEOUT_US]

@@ -1,5 +1,7 @@
 """The node as a step function. It has no clock, no I/O and no randomness."""
 
+from __future__ import annotations  # otherwise each step evaluates those of its closure
+
 from collections.abc import Sequence
 from operator import is_
 from typing import Any, Protocol

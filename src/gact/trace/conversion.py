@@ -172,7 +172,7 @@ def convert_sent_message(
         return SentFinalizeVote(message.round, message.block_digest), NO_NODE
     if isinstance(message, Timeout):
         return SentTimeout(message.round), NO_NODE
-    header = message.header if isinstance(message, Proposal | Piece) else message
+    header = message.header if isinstance(message, (Proposal, Piece)) else message
     if isinstance(header, Header):
         return SentProposal(header.round, header.digest), header.proposer
     return None, NO_NODE

@@ -4,6 +4,8 @@ All nodes of an experiment run it. A behavior asks whether the node is one of it
 that changes the step, so in the simulator Byzantine and correct nodes share all other steps.
 """
 
+from __future__ import annotations  # otherwise each step evaluates those of its closure
+
 from bisect import bisect
 from collections.abc import Callable, Hashable, Sequence
 from functools import partial
@@ -42,7 +44,7 @@ class Attack(Struct):
 
     environment: Environment
     node: NodeState
-    behaviors: dict["Behavior", Any]  # each one's own immutable state, at first None
+    behaviors: dict[Behavior, Any]  # each one's own immutable state, at first None
 
     @property
     def replica(self) -> ReplicaState:

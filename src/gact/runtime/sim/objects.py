@@ -1,5 +1,6 @@
 """The Python objects that the kernel refers to by id."""
 
+import struct
 from collections.abc import Hashable, Iterable, Sequence
 from itertools import compress
 from typing import Any
@@ -11,8 +12,7 @@ from gact.node.inputs import TimerExpiry
 from gact.runtime.sim.kernel import layout, loop
 from gact.runtime.sim.kernel.machine import Kernel, get_packer
 
-_OBJECT_WORD_COUNT = layout.OBJECT.itemsize // 8
-_pack_object = get_packer(_OBJECT_WORD_COUNT)
+_OBJECT = struct.Struct("3q32x2i")  # `layout.OBJECT`; it zeroes the fields between these
 
 
 class ObjectTable:
@@ -70,8 +70,8 @@ class ObjectTable:
         self, object_id: int, size_bytes: int, cost_us: int, is_bulk: bool, is_share: bool = False
     ) -> None:
         """Many nodes send an equal share to one node, which repeats its step for each of them."""
-        objects, offset = self._kernel.views.objects, 8 * _OBJECT_WORD_COUNT * object_id
-        _pack_object(objects, offset, size_bytes, cost_us, is_bulk, 0, 0, is_share, 0, 0)
+        objects, offset = self._kernel.views.objects, _OBJECT.size * object_id
+        _OBJECT.pack_into(objects, offset, size_bytes, cost_us, is_share, is_bulk, 0)
 
     def intern_array(self, values: tuple[int, ...]) -> int:
         object_id = self._array_ids.get(id(values))

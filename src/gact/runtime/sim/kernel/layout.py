@@ -236,8 +236,11 @@ SERVER = _create_dtype("free_us node")
 # A hint's `size_bytes` is its omitted count. A `Call` has its routine's column as its `offset`, and
 # its `CallOutcome` has the length of its log row. A routine's state has a `holder_count`. A `Call`
 # has the position of its `program` for the initial state, or 0. A message has a `holder_count` of 1
-# if many nodes send it to one, which then repeats the step. See `inboxes` for `wait_us`.
-OBJECT = _create_dtype("size_bytes cost_us is_bulk offset is_marked holder_count program wait_us")
+# if many nodes send it to one, which then repeats the step, and it has the `copy_count` of its sent
+# copies. See `inboxes` for `wait_us`.
+OBJECT = _create_dtype(
+    "size_bytes cost_us holder_count copy_count offset program wait_us", "", "is_bulk is_marked"
+)
 FRAME = _create_dtype(
     # An `is_unique` frame has an input that no other node gets, or a caller that is not recorded.
     "state input is_unique position failed_query query_count "

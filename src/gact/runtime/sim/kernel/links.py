@@ -26,6 +26,7 @@ def send_copy(
     arrays: Arrays, time_us: int, source: int, destination: int, message: int, signer: int
 ) -> None:
     run, process, costs = arrays.run[0], arrays.processes[source], arrays.objects[message]
+    costs.copy_count += 1
     is_control = is_control_message(source, destination, run.node_count, costs.size_bytes)
     start_us = link_time.get_start_us(process, time_us, is_control)
     delay_us = draw_delay_us(arrays, source, destination)

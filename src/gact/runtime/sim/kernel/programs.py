@@ -98,9 +98,9 @@ def _find_program(arrays: Arrays) -> int:
     if run.depth:
         is_shared = arrays.objects[frame.state].holder_count > 1
     else:
-        is_shared = (
-            arrays.holder_counts[frame.state] > 1 or arrays.objects[frame.input].holder_count > 0
-        )
+        item = arrays.objects[frame.input]
+        has_copies = item.copy_count > 1 or frame.input == layout.TIMER_OBJECT
+        is_shared = item.holder_count > 0 or (has_copies and arrays.holder_counts[frame.state] > 1)
     if is_shared or position == SEEN_ONCE:
         return -layout.NEEDS_RECORDED_STEP
     arrays.memo[row, 1] = SEEN_ONCE  # recording costs more than executing, and may gain nothing
