@@ -170,12 +170,13 @@ def _collect_sources(module_name: str, sources: dict[str, bytes]) -> None:
     """Add the module and all that it imports from its own package, without importing any."""
     package_name, *parts = module_name.split(".")
     spec: Any = find_spec(package_name)
-    base = Path(spec.origin).parent.joinpath(*parts)
-    for path in (base / "__init__.py", base.with_suffix(".py")):
-        if module_name not in sources and path.is_file():
-            sources[module_name] = source = path.read_bytes()
+    # A process looks up a thousand names, for which `pathlib` would take 0.3 s.
+    base = os.path.join(os.path.dirname(spec.origin), *parts)
+    for path in (os.path.join(base, "__init__.py"), f"{base}.py"):
+        if module_name not in sources and os.path.isfile(path):
+            sources[module_name] = source = Path(path).read_bytes()
             for name in _list_imports(source):
-                if name.startswith(f"{package_name}."):
+                if name.startswith(f"{package_name}.") and name not in sources:
                     _collect_sources(name, sources)
 
 
