@@ -1,6 +1,6 @@
 """The compiled loops over a quorum's signers. Only `gact.native.compiler` imports this module.
 
-They run once per round, when a call of NumPy takes 20 µs. See journal/round-cost.md.
+They run once per round, when a call of NumPy takes 20 µs. See journal/round-budget.md.
 """
 
 from gact.arrays import ByteArray, IntArray

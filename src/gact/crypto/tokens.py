@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 
 from gact.crypto.hashing import hash_fields
 from gact.crypto.scheme import ContentHash
+from gact.crypto.signer_groups import kernels
 
 SHARE_BYTES = 8
 CACHED_STATEMENT_COUNT = 64
@@ -75,25 +76,23 @@ class TokenScheme:
 
     def aggregate_statement(self, message: bytes, nodes: NDArray[np.int64]) -> bytes:
         """Return the aggregate of the shares that `nodes` would sign for `message`."""
-        return _encode_sum(int(self._get_shares(message)[nodes].sum()))
+        shares = self._get_shares(message)
+        return _encode_sum(kernels.sum_indexed(shares, self._node_count, nodes, len(nodes)))
 
     def verify_aggregate(self, groups: Sequence[tuple[bytes, bytes]], signature: bytes, /) -> bool:
         total = 0
         for message, bitmap in groups:
             if not 0 < int.from_bytes(bitmap, "little") < 1 << self._node_count:
                 return False
-            is_signer = np.unpackbits(
-                np.frombuffer(bitmap, np.uint8), count=self._node_count, bitorder="little"
-            )
-            total += int(self._get_shares(message).dot(is_signer))
+            count = min(self._node_count, 8 * len(bitmap))
+            total += kernels.sum_marked(self._get_shares(message), count, bitmap)
         return bool(groups) and _encode_sum(total) == signature
 
-    def _compute_shares(self, message: bytes) -> NDArray[np.uint64]:
-        output = blake3(message, key=self._key).digest(SHARE_BYTES * self._node_count)
-        return np.frombuffer(output, _SHARE_TYPE)
+    def _compute_shares(self, message: bytes) -> bytes:
+        return blake3(message, key=self._key).digest(SHARE_BYTES * self._node_count)
 
     def _split_shares(self, message: bytes) -> list[bytes]:
-        shares: list[bytes] = self._get_shares(message).view(f"V{SHARE_BYTES}").tolist()
+        shares: list[bytes] = np.frombuffer(self._get_shares(message), f"V{SHARE_BYTES}").tolist()
         return shares
 
 
