@@ -109,7 +109,7 @@ def test_compiler_failure_names_the_module():
 def test_calling_a_kernel_does_not_import_numba():
     script = (
         "import sys, numpy; from gact.state.compiled import kernels; row = numpy.zeros(2, int); "
-        "print(kernels.fill_slots(row, 1, 1, row, 1), 'numba' in sys.modules)"
+        "print(kernels.fill_slots(row, 1, 1, row, 1, 1), 'numba' in sys.modules)"
     )
     assert subprocess.check_output([sys.executable, "-c", script], text=True) == "0 False\n"
 
@@ -154,7 +154,7 @@ def test_kernel_that_outlives_the_loader_module_does_not_crash_the_exit():
     script = (
         "import numpy; from gact.native import loader; row = numpy.zeros(2, int); "
         f"kernel = loader.load_kernels({KERNEL_MODULE!r})['fill_slots']; "
-        "vars(loader).clear(); print(kernel(row, 1, 1, row, 1), kernel.__name__)"
+        "vars(loader).clear(); print(kernel(row, 1, 1, row, 1, 1), kernel.__name__)"
     )
     tunables = "glibc.malloc.tcache_count=0:glibc.malloc.perturb=170:glibc.malloc.mxfast=0"
     variables = os.environ | {"PYTHONMALLOC": "malloc", "GLIBC_TUNABLES": tunables}
