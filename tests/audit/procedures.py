@@ -76,7 +76,10 @@ class Operator(FaultInjector):
     def recover_halted_cluster(self):
         """The fewest disks survive of which one must hold each acknowledged command."""
         self._lose_disks(self._quorum - 1)
-        self._deployment.run_on_all_hosts("up", allowed_statuses=(3,))
+        for result in self._deployment.run_on_all_hosts("up", allowed_statuses=(2, 3)).values():
+            # An epoch of an earlier release may be refused at once instead of halting.
+            is_refused = "version 0.2.0 or earlier began this epoch" in result.stderr
+            assert result.returncode == (2 if is_refused else 3), result.stderr
         self._deployment.run_on_all_hosts("down")
         self._run_recover(allowed_statuses=(2,))
         self._recover_cluster("--accept-data-loss")
