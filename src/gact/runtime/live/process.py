@@ -1,6 +1,7 @@
 """The entry point of a node process."""
 
 import asyncio
+import codecs
 import os
 import signal
 import socket
@@ -15,6 +16,7 @@ import uvloop
 
 from gact.advisors.hosting.live.link import AdvisorLink
 from gact.core.config import NO_NODE
+from gact.crypto.key_tables import TabulatedScheme
 from gact.errors import RunError
 from gact.evidence.layout import get_journal_path
 from gact.native.loader import load_declared_kernels
@@ -49,8 +51,10 @@ _NONCE_BYTES = 16
 def load_cluster(cluster_directory: str) -> tuple[ClusterDirectory, SharedWork]:
     """A fork server calls this first, so that its nodes inherit the keys and the kernels."""
     load_declared_kernels()
+    codecs.lookup("idna")  # the first lookup of an address imports it
     directory = ClusterDirectory(cluster_directory)
-    return directory, SharedWork(directory.config, directory.membership.create_scheme())
+    scheme = TabulatedScheme(directory.membership.public_keys, directory.config.node_count)
+    return directory, SharedWork(directory.config, scheme)
 
 
 def run_node(
