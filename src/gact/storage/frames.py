@@ -6,7 +6,7 @@ from typing import TypeVar, cast
 
 import msgspec
 from blake3 import blake3
-from msgspec import msgpack
+from msgspec import Struct, msgpack
 
 from gact.crypto.hashing import hash_bytes
 from gact.deferred import encode_deferred
@@ -27,9 +27,13 @@ def encode_frame(value: object, size_hint_bytes: int = 0) -> Extent:
     return Extent(data)
 
 
-def wrap_frame(body: bytes | bytearray, digest: bytes) -> Extent:
-    """Return the frame of an encoded value whose BLAKE3 digest is `digest`."""
-    return Extent(_HEADER.pack(len(body), digest[:_CHECKSUM_BYTES]) + body)
+class EncodedValue(Struct, frozen=True, gc=False):
+    body: bytes | bytearray
+    digest: bytes  # BLAKE3, of `body`
+
+    def build_header(self, key: bytes) -> bytes:
+        """Return what precedes `body` in its frame, for a reader with `key`."""
+        return _HEADER.pack(len(self.body), _derive_checksum(self.digest[:_CHECKSUM_BYTES], key))
 
 
 def apply_checksum_key(frame: Extent, key: bytes) -> bytes:

@@ -72,11 +72,11 @@ def encode_marker(nonce: bytes, segment_index: int) -> Extent:
     return encode_frame(SyncMarker(nonce, segment_index))
 
 
-def encode_record(record: LogRecord, known_frame: Extent | None = None) -> tuple[Extent, int, int]:
+def encode_record(record: LogRecord) -> tuple[Extent, int, int]:
     """Return the frame, its size, and the snapshot height from which it can be deleted."""
     if isinstance(record, Proposal):
         # Growing the buffer instead would copy the payload several times.
-        frame = known_frame or encode_frame(record, record.header.payload_bytes + 2048)
+        frame = encode_frame(record, record.header.payload_bytes + 2048)
         if isinstance(record.requests, RequestTable):
             copy = Proposal(record.header, record.requests)  # `record` will refer to the frame
             data = defer_bytes(lambda: bytes(encode_frame(copy).data), len(frame.data))

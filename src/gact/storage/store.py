@@ -20,7 +20,7 @@ from gact.storage.checkpoints import (
     write_initial_checkpoint,
 )
 from gact.storage.files import Directory, Extent, File, StorageError
-from gact.storage.frames import encode_frame
+from gact.storage.frames import EncodedValue, encode_frame
 from gact.storage.genesis import GENESIS_NAME, Genesis, write_genesis
 from gact.storage.recovery import MARKER_NONCE_BYTES, recover_directory
 from gact.storage.segments import (
@@ -183,25 +183,32 @@ class NodeStore:
             self.findings.append("rebuilt the signing record from the data directory")
         return state
 
-    def append(self, record: LogRecord, known_frame: Extent | None = None) -> None:
-        """`known_frame` is the frame of a proposal that the caller has already encoded."""
+    def append(self, record: LogRecord) -> None:
         if (encoded := _LOG_FRAMES.get_value(record)) is None:
-            encoded = encode_record(record, known_frame)
+            encoded = encode_record(record)
             if self._directory.retains_extents:
                 _LOG_FRAMES.store_value(record, encoded)
         frame, size_bytes, height = encoded
+        frame = bind_frame(frame, self._checksum_key, self._directory.retains_extents)
+        self._append_frame((frame,), size_bytes, height)
+        if type(record) is SafetyRecord:
+            self._appended_rounds = self._appended_rounds.add_record(record)
+
+    def append_encoded(self, proposal: EncodedValue, height: int) -> None:
+        """Append the proposal at `height` as `append` does, without encoding or copying it."""
+        header, body = proposal.build_header(self._checksum_key), proposal.body
+        self._append_frame((Extent(header), Extent(body)), len(header) + len(body), height)
+
+    def _append_frame(self, extents: tuple[Extent, ...], size_bytes: int, height: int) -> None:
         try:
-            self._file.append(
-                bind_frame(frame, self._checksum_key, self._directory.retains_extents)
-            )
+            for extent in extents:
+                self._file.append(extent)
         except StorageError as error:
             self._disable_writes(error)
             raise
         self._free_bytes -= size_bytes
         if height > self._max_height:
             self._max_height = height
-        if type(record) is SafetyRecord:
-            self._appended_rounds = self._appended_rounds.add_record(record)
 
     def sync(self) -> None:
         """Make all appended records durable, and then the signing record that reflects them.

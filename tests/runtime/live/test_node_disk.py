@@ -5,7 +5,8 @@ from gact.core.effects import Persist, SaveCounters
 from gact.faults.conditions import FaultConditions
 from gact.replication.messages.blocks import Proposal
 from gact.runtime.live import disk as disk_module
-from gact.storage.segments import encode_record
+from gact.storage.memory import MemoryDirectory
+from gact.storage.store import NodeStore
 from gact.transport.packets import encode_packet
 from tests.support.scripted_network import ScriptedNetwork
 from tests.transport.support import run_in_event_loop, wait_until
@@ -45,7 +46,10 @@ async def test_sync_blocks_the_event_loop_only_if_nothing_else_is_pending(monkey
 
 @run_in_event_loop
 async def test_only_the_received_proposal_is_logged_with_the_received_bytes():
-    network, store = ScriptedNetwork(), Mock()
+    network, directory = ScriptedNetwork(), MemoryDirectory()
+    NodeStore(directory).initialize()
+    store = Mock(wraps=NodeStore(directory))
+    store.recover()
     network.submit_requests(network.build_request())
     network.run_to_round(3)
     received, other = network.list_sent(Proposal)[:2]
@@ -55,5 +59,6 @@ async def test_only_the_received_proposal_is_logged_with_the_received_bytes():
     disk.received_proposal = encode_packet(received)
     for proposal in (other, received):
         disk.perform_effect(Persist(proposal, sync=False), Mock())
-    expected = [(other, None), (received, encode_record(received)[0])]
-    assert received.requests and [call.args for call in store.append.mock_calls] == expected
+    store.sync()
+    assert [call.args for call in store.append.mock_calls] == [(other,)]
+    assert received.requests and NodeStore(directory).recover().records == (other, received)

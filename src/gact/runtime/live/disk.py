@@ -11,9 +11,10 @@ from functools import partial
 from gact.core.effects import MarkRejoined, Persist, SaveCounters
 from gact.faults.conditions import FaultConditions
 from gact.replication.effects import SaveCheckpoint
+from gact.replication.messages.blocks import Proposal
 from gact.replication.records import LogRecord
 from gact.storage.files import StorageError
-from gact.storage.frames import wrap_frame
+from gact.storage.frames import EncodedValue
 from gact.storage.store import NodeStore
 from gact.trace.journal import JournalRecorder
 from gact.transport.packets import Packet
@@ -44,6 +45,7 @@ class NodeDisk:
         may_block: Callable[[], bool] = lambda: False,
     ) -> None:
         self.sync_wait_ns = 0
+        self.snapshot_bytes = 0  # of the last checkpoint since the start
         self.received_proposal: Packet | None = None  # the log reuses its canonical encoding
         self._node_id = node_id
         self._store = store
@@ -77,15 +79,18 @@ class NodeDisk:
             self.start_sync(on_synced, store.mark_rejoined)
             return True
         if isinstance(effect, Persist):
-            packet, frame = self.received_proposal, None
-            if packet is not None and packet.message is effect.record:
-                self.received_proposal, frame = None, wrap_frame(packet.body, packet.digest)
-            store.append(effect.record, frame)
-            self._unsynced_records.append(effect.record)
+            packet, record = self.received_proposal, effect.record
+            if packet is not None and packet.message is record and type(record) is Proposal:
+                self.received_proposal = None
+                store.append_encoded(EncodedValue(packet.body, packet.digest), record.header.height)
+            else:
+                store.append(record)
+            self._unsynced_records.append(record)
             needs_sync = effect.sync or len(self._unsynced_records) >= MAX_UNSYNCED_RECORD_COUNT
             if needs_sync:
                 self.start_sync(partial(self._record_sync, on_synced), store.sync)
             return needs_sync
+        self.snapshot_bytes = sum(map(len, effect.checkpoint.snapshot.chunks))
         if effect.sync:
             save = partial(store.save_checkpoint, effect.checkpoint, effect.safety)
             self.start_sync(on_synced, save)

@@ -5,6 +5,7 @@ import ctypes
 import gc
 import os
 import platform
+from collections.abc import Callable
 from contextlib import suppress
 
 import psutil
@@ -13,6 +14,7 @@ _M_TRIM_THRESHOLD = -1
 _M_MMAP_THRESHOLD = -3
 _TRIM_INTERVAL_S = 120.0
 _TRIM_GROWTH_BYTES = 4 << 20
+_MAX_TRIMMED_SNAPSHOT_BYTES = 64 << 20
 _GLIBC = ctypes.CDLL(None) if platform.libc_ver()[0] == "glibc" else None
 
 
@@ -28,16 +30,20 @@ def tune_process() -> None:
         _GLIBC.mallopt(_M_TRIM_THRESHOLD, 16 << 20)
 
 
-async def trim_heap_after_growth(phase_fraction: float) -> None:
+async def trim_heap_after_growth(
+    phase_fraction: float, get_snapshot_bytes: Callable[[], int]
+) -> None:
     """Return free heap pages; otherwise a few large blocks raise the memory use for good.
 
     Most of those pages fault in again within a snapshot interval, so a steady node keeps them.
+    With a large state, the next interval needs all of them, and a trim stops the node for 0.3 s/GB.
     """
     await asyncio.sleep(_TRIM_INTERVAL_S * (1 + phase_fraction))
     process, min_resident_bytes = psutil.Process(), 0
     while _GLIBC is not None:
         resident_bytes = process.memory_info().rss
-        if resident_bytes > min_resident_bytes + _TRIM_GROWTH_BYTES:
+        is_small = get_snapshot_bytes() <= _MAX_TRIMMED_SNAPSHOT_BYTES
+        if is_small and resident_bytes > min_resident_bytes + _TRIM_GROWTH_BYTES:
             _GLIBC.malloc_trim(ctypes.c_size_t(0))
             min_resident_bytes = resident_bytes
         min_resident_bytes = min(min_resident_bytes, resident_bytes)
