@@ -48,7 +48,7 @@ def main() -> None:
                 verdict = gact.run_experiment(build_experiment(table), directory, control=False)
             if verdict.has_failed_promise:
                 sys.exit(f"a promise failed in {table}: {verdict.promises}")
-            if name.endswith("replica") and not verdict.advisor.hint_count:
+            if name.endswith("replica") and not verdict.advisor["hint_count"]:
                 sys.exit(f"the model gave no hint before it failed in {table}: {verdict.warnings}")
             latencies_ms[name].append(verdict.advised.latency_p999_ms)
     for name, values in latencies_ms.items():

@@ -102,12 +102,28 @@ def add_multiples(
     second_table: IntArray,
     second_bits: int,
     scalars: bytes,
-    output: IntArray,
+    points: IntArray,
+    index: int,
 ) -> int:
-    """Store the x and y of the sum of two multiples. `scalars` has 32 bytes for each."""
+    """Store the sum of two multiples in row `index` of `points`. Each has 32 bytes of `scalars`."""
     point = _add_multiple((_ZERO, _ONE, _ONE, _ZERO), first_table, first_bits, scalars, 0)
     x, y, z, _ = _add_multiple(point, second_table, second_bits, scalars, 32)
-    inverse = _invert_element(z)
-    _store_element(output, 0, multiply_elements(x, inverse))
-    _store_element(output, 4, multiply_elements(y, inverse))
+    _store_element(points, 16 * index, x)
+    _store_element(points, 16 * index + 4, y)
+    _store_element(points, 16 * index + 8, z)
+    return 0
+
+
+def normalize_points(points: IntArray, count: int) -> int:
+    """Divide each row's X and Y by its Z, with one inversion. The fourth element is scratch."""
+    product = _ONE
+    for row in range(0, 16 * count, 16):
+        _store_element(points, row + 12, product)
+        product = multiply_elements(product, _load_element(points, row + 8))
+    inverse = _invert_element(product)
+    for row in range(16 * count - 16, -16, -16):
+        factor = multiply_elements(inverse, _load_element(points, row + 12))
+        inverse = multiply_elements(inverse, _load_element(points, row + 8))
+        for column in range(row, row + 8, 4):
+            _store_element(points, column, multiply_elements(factor, _load_element(points, column)))
     return 0

@@ -4,6 +4,7 @@ libsodium spends most of a verification on the key, which is the same each time.
 accept: libsodium decides every other signature. journal/live-speed.md has the measurements.
 """
 
+import struct
 from collections.abc import Sequence
 from hashlib import sha512
 from typing import TYPE_CHECKING
@@ -32,6 +33,7 @@ _BASE_POINT = 4 * pow(5, -1, PRIME) % PRIME  # its encoding
 _NEUTRAL_POINT = 1
 _SIGN_BIT = 1 << 255
 _BASE_DIGIT_BITS, _KEY_DIGIT_BITS = 8, 4
+_POINT = struct.Struct("32s32s64x")  # a normalized row
 
 
 class TabulatedScheme(PublicKeyScheme):
@@ -49,29 +51,36 @@ class TabulatedScheme(PublicKeyScheme):
                 self._tables[address] = key, _build_table(negated, _KEY_DIGIT_BITS)
 
     def verify(self, address: int, message: bytes, signature: bytes, /) -> bool:
-        return self.matches_table(address, message, signature) or super().verify(
-            address, message, signature
-        )
+        item = address, message, signature
+        return not self.list_undecided([item]) or super().verify(*item)
 
-    def matches_table(self, address: int, message: bytes, signature: bytes) -> bool:
-        """Return whether the key A has a table, S is canonical, and S B - k A encodes as R.
+    def list_undecided(self, items: Sequence[tuple[int, bytes, bytes]]) -> list[int]:
+        """Accept if the key A has a table, S is canonical, and S B - k A encodes as R.
 
         In the prime-order subgroup, only the neutral R has the small order that libsodium refuses.
         """
-        if address not in self._tables or len(signature) != 64:
-            return False
-        key, table = self._tables[address]
-        commitment, response = signature[:32], signature[32:]
-        expected = int.from_bytes(commitment, "little")
-        if expected == _NEUTRAL_POINT or int.from_bytes(response, "little") >= GROUP_ORDER:
-            return False
-        challenge = int.from_bytes(sha512(commitment + key + message).digest(), "little")
-        scalars = response + (challenge % GROUP_ORDER).to_bytes(32, "little")
-        output = bytearray(64)
-        tables = self._base_table, _BASE_DIGIT_BITS, table, _KEY_DIGIT_BITS
-        kernels.add_multiples(*tables, scalars, output)  # type: ignore[arg-type]
-        y, x = divmod(int.from_bytes(output, "little"), 1 << 256)
-        return y % PRIME | (x % PRIME & 1) << 255 == expected
+        points, base = np.empty((len(items), 16), np.int64), (self._base_table, _BASE_DIGIT_BITS)
+        undecided, expected = [], list[tuple[int, int]]()
+        for index, (address, message, signature) in enumerate(items):
+            response, commitment = divmod(int.from_bytes(signature, "little"), 1 << 256)
+            is_canonical = len(signature) == 64 and response < GROUP_ORDER
+            if address not in self._tables or not is_canonical or commitment == _NEUTRAL_POINT:
+                undecided.append(index)
+                continue
+            key, table = self._tables[address]
+            challenge = int.from_bytes(sha512(signature[:32] + key + message).digest(), "little")
+            scalars = signature[32:] + (challenge % GROUP_ORDER).to_bytes(32, "little")
+            kernels.add_multiples(*base, table, _KEY_DIGIT_BITS, scalars, points, len(expected))
+            expected.append((index, commitment))
+        if expected:
+            kernels.normalize_points(points, len(expected))
+        for (index, commitment), (x, y) in zip(
+            expected, _POINT.iter_unpack(points.data), strict=False
+        ):
+            is_odd = int.from_bytes(x, "little") % PRIME & 1
+            if int.from_bytes(y, "little") % PRIME | is_odd << 255 != commitment:
+                undecided.append(index)
+        return sorted(undecided)
 
 
 def _build_table(encoded_point: int, digit_bits: int) -> IntArray:

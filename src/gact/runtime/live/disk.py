@@ -12,7 +12,7 @@ from gact.core.effects import MarkRejoined, Persist, SaveCounters
 from gact.faults.conditions import FaultConditions
 from gact.replication.effects import SaveCheckpoint
 from gact.replication.messages.blocks import Proposal
-from gact.replication.records import LogRecord
+from gact.replication.records import Checkpoint, LogRecord
 from gact.storage.files import StorageError
 from gact.storage.frames import EncodedValue
 from gact.storage.store import NodeStore
@@ -45,7 +45,7 @@ class NodeDisk:
         may_block: Callable[[], bool] = lambda: False,
     ) -> None:
         self.sync_wait_ns = 0
-        self.snapshot_bytes = 0  # of the last checkpoint since the start
+        self.checkpoint: Checkpoint | None = None  # the last since the start
         self.received_proposal: Packet | None = None  # the log reuses its canonical encoding
         self._node_id = node_id
         self._store = store
@@ -90,7 +90,7 @@ class NodeDisk:
             if needs_sync:
                 self.start_sync(partial(self._record_sync, on_synced), store.sync)
             return needs_sync
-        self.snapshot_bytes = sum(map(len, effect.checkpoint.snapshot.chunks))
+        self.checkpoint = effect.checkpoint
         if effect.sync:
             save = partial(store.save_checkpoint, effect.checkpoint, effect.safety)
             self.start_sync(on_synced, save)

@@ -159,7 +159,7 @@ async def _serve_node(
         nonce = None if launch.is_first_start else os.urandom(_NONCE_BYTES)
         driver.start(transport, link.send_decision, recovered, nonce)
         del recovered  # holds a snapshot and up to two intervals of payloads
-        trimming = trim_heap_after_growth(node_id % 32 / 32, lambda: disk.snapshot_bytes)
+        trimming = trim_heap_after_growth(node_id % 32 / 32, lambda: disk.checkpoint)
         stack.callback(asyncio.create_task(trimming).cancel)
         for listener in listeners:
             await transport.accept_connections(listener)

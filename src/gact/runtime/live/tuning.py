@@ -10,11 +10,13 @@ from contextlib import suppress
 
 import psutil
 
+from gact.replication.records import Checkpoint
+
 _M_TRIM_THRESHOLD = -1
 _M_MMAP_THRESHOLD = -3
 _TRIM_INTERVAL_S = 120.0
 _TRIM_GROWTH_BYTES = 4 << 20
-_MAX_TRIMMED_SNAPSHOT_BYTES = 64 << 20
+_MAX_TRIMMED_CHUNK_COUNT = 64
 _GLIBC = ctypes.CDLL(None) if platform.libc_ver()[0] == "glibc" else None
 
 
@@ -30,8 +32,12 @@ def tune_process() -> None:
         _GLIBC.mallopt(_M_TRIM_THRESHOLD, 16 << 20)
 
 
+def _is_small(checkpoint: Checkpoint | None) -> bool:
+    return checkpoint is None or len(checkpoint.snapshot.chunks) <= _MAX_TRIMMED_CHUNK_COUNT
+
+
 async def trim_heap_after_growth(
-    phase_fraction: float, get_snapshot_bytes: Callable[[], int]
+    phase_fraction: float, get_checkpoint: Callable[[], Checkpoint | None]
 ) -> None:
     """Return free heap pages; otherwise a few large blocks raise the memory use for good.
 
@@ -42,8 +48,7 @@ async def trim_heap_after_growth(
     process, min_resident_bytes = psutil.Process(), 0
     while _GLIBC is not None:
         resident_bytes = process.memory_info().rss
-        is_small = get_snapshot_bytes() <= _MAX_TRIMMED_SNAPSHOT_BYTES
-        if is_small and resident_bytes > min_resident_bytes + _TRIM_GROWTH_BYTES:
+        if resident_bytes > min_resident_bytes + _TRIM_GROWTH_BYTES and _is_small(get_checkpoint()):
             _GLIBC.malloc_trim(ctypes.c_size_t(0))
             min_resident_bytes = resident_bytes
         min_resident_bytes = min(min_resident_bytes, resident_bytes)
