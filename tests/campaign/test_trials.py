@@ -12,11 +12,18 @@ from gact.campaign.backends.ray_task import JobAgent, pack_inputs
 from gact.campaign.backends.staging import publish_entries
 from gact.campaign.jobs import JobContext, build_jobs, build_trial_job
 from gact.campaign.outcomes import read_outcomes
+from gact.campaign.scheduling.checkpoints import CheckpointBudget
 from gact.campaign.scheduling.graph import JobGraph
 from gact.campaign.scheduling.pairs import PairPlanner
 from gact.campaign.scheduling.trials import TrialPlanner
 from gact.errors import EvidenceError
-from gact.evidence.forks import ForkId, list_trial_directories, read_fork, read_forks
+from gact.evidence.forks import (
+    ForkId,
+    list_checkpoints,
+    list_trial_directories,
+    read_fork,
+    read_forks,
+)
 from gact.evidence.manifest import read_manifest
 from gact.experiment import parallel, runner
 from gact.experiment.recheck import recheck_experiment
@@ -154,3 +161,17 @@ def test_fork_is_in_one_job_and_only_idle_cores_repeat_a_long_prefix(tmp_path):
     assert len(batches) == 8 + 16 and [*chain(*batches)] == [*range(112)]
     control = tmp_path / first.control_directory
     assert [control in planner.release_runs(job) for job in (first, second)] == [False, True]
+
+
+def test_checkpoints_that_save_the_least_time_are_deleted_beyond_a_share_of_the_disk(tmp_path):
+    def add_run(name, times_s, free_bytes):
+        (directory := tmp_path / name / "checkpoints").mkdir(parents=True)
+        for time_s in times_s:
+            (directory / f"{time_s}.checkpoint").write_bytes(bytes(100))
+        budget.add_run(tmp_path / name, free_bytes)
+        return [sorted(list_checkpoints(tmp_path / item)) for item in "ab"]
+
+    budget = CheckpointBudget()
+    assert add_run("a", [200, 230, 900], 1000) == [[200, 230, 900], []]
+    assert add_run("b", [50, 600], 800) == [[200, 900], [600]]
+    assert add_run("c", [], 0) == [[], []]

@@ -32,9 +32,9 @@ from gact.experiment.variables import HOST_VARIABLES
 from gact.runtime.workers.pool import RETRY_COUNT, WorkerPool
 from gact.spec.advisor import AdvisorSpec
 from gact.spec.experiment import ExperimentSpec
-from gact.system import count_available_cores
+from gact.system import count_available_cores, measure_available_memory_bytes
 
-_MAX_CONCURRENT_TRIAL_COUNT = 4  # each may load a large model
+_MIN_CONCURRENT_TRIAL_COUNT, _TRIAL_MEMORY_BYTES = 4, 4 << 30  # each may load a large model
 _MAX_DEFAULT_BATCH_SIZE = 16  # journal/batch-advisor.md has the cost of each size
 
 
@@ -105,7 +105,9 @@ def try_advisors(
     measured_keys = {keys[job.id] for job in runs if needs_latency(job.spec, job.runtime)}
     if len(runs) > 1:
         measured_keys |= {keys[job.id] for job in runs if may_queue(job.spec, job.runtime)}
-    count = min(worker_count or count_available_cores(), _MAX_CONCURRENT_TRIAL_COUNT)
+    uses_gpu = any(spec.advisor.gpu_count for spec in specs.values())
+    count = 0 if uses_gpu else measure_available_memory_bytes() // _TRIAL_MEMORY_BYTES
+    count = min(worker_count or count_available_cores(), max(count, _MIN_CONCURRENT_TRIAL_COUNT))
     trials, failures = dict[TrialKey, AdvisorTrial](), dict[TrialKey, JobFailure]()
     # A measurement has the host, and any model server, to itself.
     with closing(WorkerPool(1 if measured_keys else count, reuses_workers=True)) as pool:

@@ -7,6 +7,7 @@ threads. See journal/scale-out.md.
 import os
 import stat
 from collections.abc import Iterable, Iterator
+from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
@@ -29,18 +30,16 @@ def pack_entries(directory: Path, names: Iterable[str], follows_links: bool) -> 
     """Yield those of `names` that exist, and after a directory its contents."""
     for name in names:
         path = directory / name
-        try:
+        with suppress(FileNotFoundError):  # a checkpoint may be deleted at any time
             mode = path.stat(follow_symlinks=follows_links).st_mode
-        except FileNotFoundError:
-            continue
-        if stat.S_ISDIR(mode):
-            yield Entry(name, mode, b"")
-            children = (f"{name}/{child}" for child in os.listdir(path))
-            yield from pack_entries(directory, children, follows_links)
-        elif stat.S_ISLNK(mode):
-            yield Entry(name, mode, os.readlink(bytes(path)))
-        elif stat.S_ISREG(mode):
-            yield Entry(name, mode, _read_content(path))
+            if stat.S_ISDIR(mode):
+                children = [f"{name}/{child}" for child in os.listdir(path)]
+                yield Entry(name, mode, b"")
+                yield from pack_entries(directory, children, follows_links)
+            elif stat.S_ISLNK(mode):
+                yield Entry(name, mode, os.readlink(bytes(path)))
+            elif stat.S_ISREG(mode):
+                yield Entry(name, mode, _read_content(path))
 
 
 def _read_content(path: Path) -> bytes | NDArray[np.uint8]:

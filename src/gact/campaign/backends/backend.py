@@ -7,7 +7,7 @@ from typing import Any, Protocol
 
 from msgspec.structs import replace
 
-from gact.advisors.hosting.batching.connection import ModelServer
+from gact.advisors.hosting.batching.connection import SharedServers
 from gact.campaign.backends.execution import get_job_result, submit_job
 from gact.campaign.backends.staging import create_staging_path, publish_directory
 from gact.campaign.estimates.resources import measure_local_capacity
@@ -67,7 +67,7 @@ class LocalBackend:
         )
         self._state = HostState(measure_local_capacity(), is_worker=ray_address is None)
         self._pool = WorkerPool()
-        self._models = ModelServer(directory / LOGS_DIRECTORY)
+        self._models = SharedServers(directory / LOGS_DIRECTORY)
 
     def list_hosts(self) -> dict[str, HostState]:
         return {LOCAL_HOST_ID: self._state}
@@ -83,11 +83,11 @@ class LocalBackend:
         self._models.close()
 
 
-def share_models(server: ModelServer, job: Job, context: JobContext) -> JobContext:
-    """Return the context in which `job` uses the replicas of this host's `server`."""
+def share_models(servers: SharedServers, job: Job, context: JobContext) -> JobContext:
+    """Return the context in which `job` uses the replicas of this host's `servers`."""
     if not job.calls_advisor or job.spec.advisor.is_timed(job.runtime):
         return context
-    return replace(context, variables=context.variables | server.build_variables(job.spec.advisor))
+    return replace(context, variables=context.variables | servers.build_variables(job.spec.advisor))
 
 
 class _LocalExecution:

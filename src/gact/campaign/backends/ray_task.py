@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from nacl.public import PrivateKey
 
 from gact.advisors.answers import ANSWERS_FILE
-from gact.advisors.hosting.batching.connection import ModelServer
+from gact.advisors.hosting.batching.connection import SharedServers
 from gact.advisors.hosting.copies import COPIES_DIRECTORY
 from gact.campaign.backends.archives import Entry, pack_entries, unpack_entries
 from gact.campaign.backends.backend import share_models
@@ -52,7 +52,7 @@ class JobAgent:
         self._directory = TemporaryDirectory(prefix=_DIRECTORY_PREFIX, ignore_cleanup_errors=True)
         self._directory_lock = ExitStack()
         lock_data_directory(Path(self._directory.name), self._directory_lock)
-        self._models = ModelServer(Path(self._directory.name))
+        self._models = SharedServers(Path(self._directory.name))
         self._tasks: dict[int, Task[JobResult]] = {}
         self._advisor_copies: dict[Any, asyncio.Task[Path]] = {}
         self._private_key = PrivateKey.generate()

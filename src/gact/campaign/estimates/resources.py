@@ -21,6 +21,7 @@ _RESTORATION_S = 0.5  # of a checkpoint, with the start of the process
 # experiment's later trials in both arms, over the forks of its advised run.
 _FORK_COST_RATIO, _LATER_TRIAL_RATIO = 1.6, 1.0
 _CHECKPOINT_BYTES_PER_S = 300_000  # of forked time
+_HANDOFF_S = 0.004  # in which a call waits for the model server, and its core is idle
 _MEMORY_HEADROOM = 1.15
 _DATA_COPY_COUNT = 1.75  # of embedded data in a run: its manifest, and its compressed summary
 _DATA_MEMORY_FACTOR = 20  # decoded
@@ -85,7 +86,7 @@ def _add_advisor(
         return replace(estimate, memory_bytes=estimate.memory_bytes + advisor_costs.memory_bytes)
     round_count = spec.duration_s * 1000 / max(1, spec.cluster.min_round_interval_ms)
     waiting_s = round_count * advisor_costs.batch_s
-    wall_s = estimate.wall_s + waiting_s
+    wall_s = estimate.wall_s + waiting_s + round_count * _HANDOFF_S
     return replace(
         estimate,
         wall_s=wall_s,

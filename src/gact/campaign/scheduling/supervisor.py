@@ -23,6 +23,7 @@ from gact.campaign.estimates.forecast import Forecast
 from gact.campaign.jobs import Job, JobFailure, JobResult
 from gact.campaign.layout import MISMATCH_SUFFIX, PROGRESS_FILE, PROVISIONAL_VERDICT_FILE
 from gact.campaign.progress import CampaignProgress
+from gact.campaign.scheduling.checkpoints import CheckpointBudget
 from gact.campaign.scheduling.deadline import find_tightened_bound
 from gact.campaign.scheduling.hosts import LOCAL_HOST_ID, Attempt
 from gact.campaign.scheduling.pairs import PairPlanner
@@ -70,6 +71,7 @@ class Supervisor:
         self._writes_progress = writes_progress
         self._pairs = PairPlanner(scheduler.graph, directory, restore_run)
         self._trials = TrialPlanner(scheduler.graph, self._pairs, directory)
+        self._checkpoints = CheckpointBudget()
         self._forecast = Forecast(scheduler)
         self._executions: dict[Attempt, Execution] = {}
         self._storing: dict[Attempt, Future[None]] = {}
@@ -266,8 +268,13 @@ class Supervisor:
         self._scheduler.record_success(attempt)
         if attempt.job.kind == "verdict":
             (self._directory / attempt.job.directory / PROVISIONAL_VERDICT_FILE).unlink(True)
-            self._storage.submit(delete_checkpoints, self._trials.release_runs(attempt.job))
+            for run in (runs := self._trials.release_runs(attempt.job)):
+                self._checkpoints.remove_run(run)
+            self._storage.submit(delete_checkpoints, runs)
             self._observer.handle_verdict(self._directory / attempt.job.directory)
+        elif attempt.job.calls_advisor:
+            run = self._directory / attempt.job.directory
+            self._checkpoints.add_run(run, self._measure_free_bytes())
 
     def _record_failure(self, attempt: Attempt, failure: JobFailure) -> None:
         if execution := self._executions.pop(attempt, None):

@@ -40,6 +40,8 @@ _INITIAL_COST_S = 0.1
 # A checkpoint precedes its forks by this time, in which the restored process rebuilds its caches.
 _WARM_UP_US = 1_000_000
 _MIN_FREE_BYTES = 4 << 30  # of the disk, which the results need more
+# Snapshots and blocks repeat the workload's values, megabytes apart.
+_COMPRESSION = zstandard.ZstdCompressionParameters.from_level(1, window_log=24)
 _logger = logging.getLogger(__name__)
 
 
@@ -104,7 +106,8 @@ class CheckpointWriter:
 
         with path.open("wb") as file:
             output = _SigningWriter(file, _create_signer(self._spec, path), self._free_bytes)
-            with zstandard.ZstdCompressor(1).stream_writer(output, closefd=False) as stream:
+            compressor = zstandard.ZstdCompressor(compression_params=_COMPRESSION)
+            with compressor.stream_writer(output, closefd=False) as stream:
                 dump_graph((simulation, advisor and advisor.save_process()), stream, is_omitted)
             file.write(output.signer.digest())
             self._free_bytes -= file.tell()

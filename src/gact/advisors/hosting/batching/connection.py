@@ -9,15 +9,18 @@ import struct
 import subprocess
 import sys
 from contextlib import suppress
+from math import ceil
 from multiprocessing.connection import Connection, answer_challenge, deliver_challenge
 from pathlib import Path
 from typing import NamedTuple
 
 from gact.spec.advisor import AdvisorSpec
+from gact.system import count_available_cores
 
 SILENCE_TIMEOUT_S = 20
 _SERVER_VARIABLE = "GACT_MODEL_SERVER"
 _STOP_TIMEOUT_S = 20.0
+_CORES_PER_SERVER = 8
 
 
 class ServerAddress(NamedTuple):
@@ -62,16 +65,6 @@ class ModelServer:
             self.process.stdin.write(pickle.dumps(settings))
         return self._address
 
-    def build_variables(self, advisor: AdvisorSpec) -> dict[str, str]:
-        """Return the variables with which another process's runs of `advisor` use this server."""
-        if advisor.kind != "python" or advisor.max_batch_size is None:
-            return {}
-        # A host may then have hundreds of workers, each with several descriptors in the caller.
-        _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-        resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
-        name, secret = self.acquire_address()
-        return {_SERVER_VARIABLE: f"{name} {secret.decode()}"}
-
     def close(self) -> None:
         process, self.process = self.process, None
         if process is not None:
@@ -80,6 +73,32 @@ class ModelServer:
                     process.communicate(timeout=_STOP_TIMEOUT_S)
                 finally:
                     process.kill()
+
+
+class SharedServers:
+    """A host's servers. Each has one interpreter lock, so a large host divides its models."""
+
+    def __init__(self, log_directory: Path) -> None:
+        count = ceil(count_available_cores() / _CORES_PER_SERVER)
+        self._servers = [ModelServer(log_directory) for _ in range(count)]
+        self._indexes: dict[bytes, int] = {}  # by model
+
+    def build_variables(self, advisor: AdvisorSpec) -> dict[str, str]:
+        """Return the variables with which another process's runs of `advisor` use its server."""
+        if advisor.kind != "python" or advisor.max_batch_size is None:
+            return {}
+        # A host may then have hundreds of workers, each with several descriptors in the caller.
+        _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+        # Only the server of an idle model can free its GPU for another.
+        index = 0 if advisor.gpu_count else len(self._indexes) % len(self._servers)
+        index = self._indexes.setdefault(advisor.encode_program(), index)
+        name, secret = self._servers[index].acquire_address()
+        return {_SERVER_VARIABLE: f"{name} {secret.decode()}"}
+
+    def close(self) -> None:
+        for server in self._servers:
+            server.close()
 
 
 def connect_to_server(address: ServerAddress) -> Connection:
