@@ -42,9 +42,10 @@ def test_cluster_commits_when_it_needs_a_node_that_lags_behind_an_idle_slow_link
         link.run_step()
 
 
-def test_cluster_commits_when_a_lagging_node_needs_20_s_for_each_of_three_blocks():
+@pytest.mark.parametrize("mbit_per_s", [0.38, 0.4, 0.41])
+def test_cluster_commits_when_a_lagging_node_needs_20_s_for_each_of_three_blocks(mbit_per_s):
     network = build_halted_network()
-    link, height = IngressLink(network, mbit_per_s=0.4), network.get_height(1)
+    link, height = IngressLink(network, mbit_per_s), network.get_height(1)
     network.start_node(0)
     for _ in range(round(DEADLINE_S / STEP_S)):
         link.run_step()
@@ -66,8 +67,8 @@ def test_catch_up_uses_other_sources_if_a_link_stays_cut_beside_f_stopped_nodes(
 
 
 @pytest.mark.parametrize("empty_block_count", [2, 20], ids=["short-gap", "long-gap"])
-@pytest.mark.parametrize("stopped_nodes", [(2, 3), ()])
-def test_large_block_crosses_a_slow_link_once(empty_block_count, stopped_nodes):
+@pytest.mark.parametrize(("stopped_nodes", "max_bytes"), [((2, 3), 1_050_000), ((), 1_250_000)])
+def test_large_block_crosses_a_slow_link_once(empty_block_count, stopped_nodes, max_bytes):
     network = ScriptedNetwork(7, snapshot_interval_bytes=12 << 20)
     network.run_until_commits(3)
     network.stop_node(0)
@@ -81,7 +82,7 @@ def test_large_block_crosses_a_slow_link_once(empty_block_count, stopped_nodes):
     for _ in range(round(50 / STEP_S)):  # one copy takes 8 s
         link.run_step()
     assert network.get_height(0) >= target_height
-    assert count_sent_bytes(network) < 1_250_000
+    assert count_sent_bytes(network) < max_bytes
 
 
 def corrupt_range(response):

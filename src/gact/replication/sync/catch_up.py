@@ -171,7 +171,7 @@ def continue_download(pool: SourcePool) -> None:
     listing.remove_held_payloads(pool)
     _send_queries(pool)
     # Without a pending query, it awaits proposals or excluded sources.
-    deadlines_us = [query.deadline_us for query in pool.list_queries()]
+    deadlines_us = [query.deadline_us for item in pool.sources.values() for query in item.queries]
     deadline_us = min(deadlines_us, default=pool.now_us + pool.retry_us)
     replica.environment[DOWNLOAD_TIMER] = min(deadline_us, state.probe_us)
     replica.environment[_DOWNLOADED_ROUND] = qc_round

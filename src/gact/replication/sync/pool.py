@@ -13,13 +13,12 @@ from gact.replication.payloads import lateness
 from gact.replication.replica import Replica
 from gact.replication.sync.items import Item, remove_keys
 from gact.replication.sync.state import MAX_QUERY_COUNT, DownloadState, Query, Source
-from gact.replication.sync.window import MAX_RANGE_BYTES, MIN_RANGE_BYTES, MIN_WINDOW_BYTES, Window
+from gact.replication.sync.window import MIN_RANGE_BYTES, MIN_WINDOW_BYTES, Window
 
 MAX_ACTIVE_COUNT = 8
 _MAX_KNOWN_COUNT = 32
 _MEMBER_RATE_DIVISOR = 4  # a source gives one member this share of its bandwidth
 _MAX_BYTES_PER_S = 128_000_000
-_RANGES_PER_SOURCE = 2  # one is in transit while the query for the next one travels
 _RETRIES_PER_TIMEOUT = 8
 _TARGET_ROUND_TRIP_COUNT = 4
 
@@ -60,16 +59,14 @@ class SourcePool:
         active = [source for source in self.sources.values() if source.is_active]
         return sorted(active, key=lambda source: -source.window.bytes_per_s)
 
-    def list_queries(self) -> list[Query]:
-        return [query for source in self.sources.values() for query in source.queries]
+    def count_queued_bytes(self) -> int:
+        return sum([source.queued_bytes for source in self.sources.values()])
 
     def count_free_bytes(self) -> int:
-        queued_bytes = sum([query.size_bytes for query in self.list_queries()])
-        return max(self.state.window.size_bytes, MIN_WINDOW_BYTES) - queued_bytes
+        return max(self.state.window.size_bytes, MIN_WINDOW_BYTES) - self.count_queued_bytes()
 
     def compute_range_bytes(self, source: Source) -> int:
-        size_bytes = min(source.window.size_bytes // _RANGES_PER_SOURCE, self.count_free_bytes())
-        return max(MIN_RANGE_BYTES, min(size_bytes, MAX_RANGE_BYTES))
+        return max(MIN_RANGE_BYTES, min(source.range_bytes, self.count_free_bytes()))
 
     def activate_source(self) -> Source | None:
         """Take the next peer of the rotation that is neither active nor excluded."""
@@ -82,7 +79,7 @@ class SourcePool:
             if peer in taken or (is_remote and not attempt and not known):
                 continue  # the first source gets the most work, so it should share the node's host
             bytes_per_s = 1 + MIN_RANGE_BYTES * 1_000_000 // (self.retry_us + self.state.latency_us)
-            max_bytes_per_s = 1 + self.config.egress_bytes_per_s // _MEMBER_RATE_DIVISOR
+            max_bytes_per_s = 1 + self.config.get_link_bytes_per_s(peer) // _MEMBER_RATE_DIVISOR
             window = Window(MIN_RANGE_BYTES, bytes_per_s, min(max_bytes_per_s, _MAX_BYTES_PER_S))
             source = self.sources.setdefault(peer, Source(peer, window))
             source.window = replace(window, received_bytes=source.window.received_bytes)
@@ -98,10 +95,9 @@ class SourcePool:
     ) -> int:
         """Return the query's ID. Its timeout allows for the bytes that were requested before it."""
         state, max_us = self.state, self.config.max_query_timeout_us
-        queued_bytes = sum([query.size_bytes for query in self.list_queries()])
         transfer_us = max(
             source.window.estimate_transfer_us(source.queued_bytes + size_bytes),
-            state.window.estimate_transfer_us(queued_bytes + size_bytes),
+            state.window.estimate_transfer_us(self.count_queued_bytes() + size_bytes),
         )
         timeout_us = self.retry_us + source.round_trip_us
         timeout_us += 2 * (transfer_us if source.round_trip_us else state.latency_us)
@@ -111,7 +107,8 @@ class SourcePool:
         state.query_id += 1
         times_us = self.now_us, self.now_us + min(timeout_us, max_us)
         counts = state.window.received_bytes, source.window.received_bytes
-        source.queries += (Query(state.query_id, subject, offset, size_bytes, *times_us, *counts),)
+        query = Query(state.query_id, subject, offset, size_bytes, *times_us, *counts)
+        source.set_queries((*source.queries, query))
         return state.query_id
 
     def record_response(self, source: Source, query: Query, size_bytes: int) -> None:
@@ -120,7 +117,8 @@ class SourcePool:
         if not source.is_active and len(self.list_active()) < 2 * MAX_ACTIVE_COUNT:
             later = [item for item in source.expired_queries if item.query_id > query.query_id]
             source.remove_queries(later)
-            source.is_active, source.queries = True, tuple(later)
+            source.is_active = True
+            source.set_queries(later)
         source.remove_queries([query])
         due_us = self.now_us + min(self.retry_us + latency_us, self.config.max_query_timeout_us)
         source.queries = tuple(
@@ -136,7 +134,11 @@ class SourcePool:
         self._update_rates(source, query, size_bytes, latency_us)
 
     def _update_rates(self, source: Source, query: Query, size_bytes: int, latency_us: int) -> None:
-        target_us = _TARGET_ROUND_TRIP_COUNT * source.round_trip_us + 2 * self.retry_us
+        # A source that joins on a full link has the queue in each of its response times.
+        min_us = min([item.round_trip_us for item in self.sources.values() if item.round_trip_us])
+        round_trip_us = 2 * min_us + self.config.max_round_trip_us + self.retry_us
+        round_trip_us = min(source.round_trip_us, round_trip_us)
+        target_us = _TARGET_ROUND_TRIP_COUNT * round_trip_us + 2 * self.retry_us
         sample = size_bytes, latency_us, min(target_us, 2 * self.config.max_query_timeout_us)
         source.window = source.window.add_response(query.source_received_bytes, *sample)
         self.state.window = self.state.window.add_response(query.total_received_bytes, *sample)
@@ -153,13 +155,14 @@ class SourcePool:
 
     def remove_assemblies(self, digests: Collection[bytes]) -> None:
         for source in self.sources.values():
-            source.assemblies = remove_keys(source.assemblies, digests)
+            if not source.assemblies.keys().isdisjoint(digests):
+                source.assemblies = remove_keys(source.assemblies, digests)
 
     def deactivate_source(self, source: Source, excluded_duration_us: int) -> None:
         """Its work goes to other sources. It keeps its ranges, in case it becomes active again."""
         source.expired_queries = (source.expired_queries + source.queries)[-2 * MAX_QUERY_COUNT :]
-        source.is_active, source.queries = False, ()
-        source.excluded_us = self.now_us + excluded_duration_us
+        source.is_active, source.excluded_us = False, self.now_us + excluded_duration_us
+        source.set_queries(())
         sources.record_timeout(self.replica, source.peer)
 
     def reject_source(self, source: Source) -> None:

@@ -13,6 +13,7 @@ from gact.replication.sync.state import Source
 from gact.replication.sync.window import MIN_RANGE_BYTES
 
 _TAKEOVER_SPEEDUP = 2
+_INITIAL_SOURCE_COUNT = 4  # each gives a quarter of its link, and needs its own slow start
 
 
 class RangeScheduler:
@@ -34,8 +35,13 @@ class RangeScheduler:
         for source in self._active:
             if not source.queries and self._has_free_range():
                 self.request_range(source)
+        is_limited = any(  # by a connection's rate
+            not source.window.is_starting or source.round_trip_us > 3 * self._pool.retry_us // 2
+            for source in self._active
+        )
+        max_count = MAX_ACTIVE_COUNT if is_limited else _INITIAL_SOURCE_COUNT
         while (
-            len(self._active) < MAX_ACTIVE_COUNT
+            len(self._active) < max_count
             and len(self._owners) < len(self._items)
             and self._has_free_range()
             and (new_source := self._pool.activate_source())
@@ -51,13 +57,14 @@ class RangeScheduler:
         for digest in source.assemblies:
             if self._owners.get(digest) is source and self.send_query(source, self._items[digest]):
                 return True
-        held = [item for item in self._items.values() if not item.is_pruned(source.snapshot_height)]
-        for item in held:
-            if item.digest not in self._owners:
-                self._owners[item.digest] = source
+        for digest, item in self._items.items():
+            if digest not in self._owners and not item.is_pruned(source.snapshot_height):
+                self._owners[digest] = source
                 return self.send_query(source, item)
-        for item in () if source.queries else held:
-            if is_probe or self._claim_item(source, item, _TAKEOVER_SPEEDUP):
+        for item in () if source.queries else self._items.values():
+            if not item.is_pruned(source.snapshot_height) and (
+                is_probe or self._claim_item(source, item, _TAKEOVER_SPEEDUP)
+            ):
                 return self.send_query(source, item)
         return False
 

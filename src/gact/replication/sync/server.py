@@ -8,7 +8,7 @@ from collections.abc import Mapping
 
 from gact.core.effects import Send
 from gact.core.environment import NEVER, Register, Slot, Table, Timer
-from gact.core.local import get_maximum, read_exact
+from gact.core.local import get_maximum, get_minimum, look_up, read_exact
 from gact.replication.messages.sync import (
     HEADER_BYTES,
     BlockQuery,
@@ -81,11 +81,13 @@ def _get_due_us(replica: Replica, member: int) -> int:
 def _send_answer(replica: Replica, member: int, query: Query) -> None:
     environment, answer = replica.environment, answer_query(replica, query)
     replica.effects.append(Send(member, answer))
-    rate = min(replica.config.egress_bytes_per_s // _EGRESS_DIVISOR, _MAX_BYTES_PER_S)
+    rates = replica.config.node_bytes_per_s
+    rate = look_up(rates, environment.node_id) if rates else replica.config.egress_bytes_per_s
+    rate = get_minimum(rate // _EGRESS_DIVISOR, _MAX_BYTES_PER_S)
     if environment.node_id == replica.entry.leader:
         rate //= _LEADER_DIVISOR
-    cost_us = _estimate_size_bytes(answer) * 1_000_000 // max(1, rate)
-    cost_us = max(cost_us, _estimate_work_us(replica, query, answer))
+    cost_us = _estimate_size_bytes(answer) * 1_000_000 // get_maximum(rate, 1)
+    cost_us = get_maximum(cost_us, _estimate_work_us(replica, query, answer))
     environment[_FREE_TIME] = get_maximum(environment[_FREE_TIME], environment.now_us) + cost_us
     start_us = get_maximum(environment.load_value(_MEMBER_FREE_TIMES, member), environment.now_us)
     environment.store_value(_MEMBER_FREE_TIMES, member, start_us + cost_us * _MEMBER_DIVISOR)

@@ -1,7 +1,6 @@
 """The state of one download. A step changes only its own copy."""
 
-from collections.abc import Mapping
-from copy import copy
+from collections.abc import Mapping, Sequence
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -10,7 +9,7 @@ from gact.replication.messages.blocks import Header
 from gact.replication.messages.sync import SnapshotOffer
 from gact.replication.shared import SharedChunk
 from gact.replication.sync.items import Assembly, Chunk, Item, Payload
-from gact.replication.sync.window import MIN_RANGE_BYTES, Window
+from gact.replication.sync.window import MAX_RANGE_BYTES, MIN_RANGE_BYTES, MIN_WINDOW_BYTES, Window
 
 MAX_QUERY_COUNT = 8  # pending at one source
 
@@ -38,6 +37,7 @@ class Source(Struct):
     is_active: bool = True
     excluded_us: int = 0  # until this time, an inactive source is not selected again
     queries: tuple[Query, ...] = ()  # oldest first
+    queued_bytes: int = 0  # of `queries`
     expired_queries: tuple[Query, ...] = ()  # a late response still counts
     assemblies: Mapping[bytes, Assembly] = {}  # by the item's digest
     round_trip_us: int = 0  # its shortest response time; 0 before the first
@@ -47,17 +47,21 @@ class Source(Struct):
     snapshot_height: int = 0  # of its last offer; it has pruned what precedes that
     branch: tuple[Header, Header] | None = None  # an abandoned tip, and the block to follow instead
 
-    @property
-    def queued_bytes(self) -> int:
-        return sum([query.size_bytes for query in self.queries])
+    def set_queries(self, queries: Sequence[Query]) -> None:
+        self.queries = tuple(queries)
+        self.queued_bytes = sum([query.size_bytes for query in queries])
 
     @property
     def has_capacity(self) -> bool:
-        """A source's window is at least one range."""
+        """In a large window, a further range waits for its full size. That saves queries."""
         free_bytes = self.window.size_bytes - self.queued_bytes
-        return not self.queries or (
-            len(self.queries) < MAX_QUERY_COUNT and free_bytes >= MIN_RANGE_BYTES
-        )
+        min_bytes = self.range_bytes if self.range_bytes > MIN_WINDOW_BYTES else MIN_RANGE_BYTES
+        return not self.queries or (len(self.queries) < MAX_QUERY_COUNT and free_bytes >= min_bytes)
+
+    @property
+    def range_bytes(self) -> int:
+        """One is in transit while the query for the next one travels."""
+        return max(MIN_RANGE_BYTES, min(self.window.size_bytes // 2, MAX_RANGE_BYTES))
 
     def find_query(self, query_id: int) -> Query | None:
         queries = self.queries + self.expired_queries
@@ -65,7 +69,7 @@ class Source(Struct):
 
     def remove_queries(self, removed: list[Query]) -> None:
         ids = {query.query_id for query in removed}
-        self.queries = tuple([item for item in self.queries if item.query_id not in ids])
+        self.set_queries([item for item in self.queries if item.query_id not in ids])
         expired = [item for item in self.expired_queries if item.query_id not in ids]
         self.expired_queries = tuple(expired)
 
@@ -97,4 +101,4 @@ class DownloadState(Struct, kw_only=True):
     switch_count: int = 0  # of the transfers that were given up while a source still delivered
 
     def create_copy(self) -> "DownloadState":
-        return replace(self, sources={peer: copy(item) for peer, item in self.sources.items()})
+        return replace(self, sources={peer: replace(item) for peer, item in self.sources.items()})
