@@ -1,5 +1,6 @@
 """Striped payloads, with the real code and real signatures of pieces."""
 
+import random
 from collections import Counter
 from itertools import combinations, product
 
@@ -11,12 +12,12 @@ from gact.core.effects import Multicast, Persist
 from gact.replication.messages.blocks import Proposal
 from gact.replication.messages.payloads import PayloadQuery, PayloadResponse, Piece, PieceQuery
 from gact.replication.messages.rounds import Vote
+from gact.replication.messages.sync import SyncQuery
 from gact.replication.payloads import coders
-from gact.replication.payloads.piece_receiver import MAX_EXPANSION
 from gact.replication.payloads.piece_sender import PIECE_ORIGINS, build_transmissions
 from gact.replication.payloads.relay_tree import RelayTree
 from gact.replication.payloads.stripe_layout import StripeLayout
-from gact.replication.payloads.stripe_plans import StripePlan
+from gact.replication.payloads.stripe_plans import MAX_EXPANSION, StripePlan
 from gact.replication.quorum.statements import build_piece_statement
 from gact.spec.experiment import build_cluster_config
 from gact.spec.loading import build_experiment
@@ -242,6 +243,24 @@ def test_group_whose_sources_of_pieces_are_silent_fetches_whole_copies():
     assert len(network.list_sent(PayloadResponse)) == 7
 
 
+def test_zone_whose_relays_deliver_nothing_follows_by_the_pieces_of_another_zone():
+    network = build_loaded_network(28, tuple((node % 4, 0) for node in range(28)))
+    leaders = {network.get_leader(view) % 4 for view in (1, 2)}
+    zone = range(min({0, 1, 2, 3} - leaders), 28, 4)
+    withhold_payloads(network, zone)
+    network.run_to_round(8)
+    assert all(len(list_stored_proposals(network, number)) == 28 for number in range(2, 6))
+    assert not network.list_sent(SyncQuery)
+
+
+def test_relay_answers_for_an_earlier_round_after_a_later_one():
+    network = build_loaded_network()
+    network.run_to_round(4)
+    (root, _), (requester, _) = list_leader_pieces(network, 2)[:2]
+    answers = [network.deliver(requester, root, PieceQuery(item, False)) for item in (3, 2, 3, 2)]
+    assert [len(effects) for effects in answers] == [1, 1, 0, 0]
+
+
 def test_relay_answers_each_requester_once_per_round():
     network = build_loaded_network()
     network.run_for(0.4)
@@ -346,6 +365,41 @@ def test_groups_partition_the_nodes_and_each_has_every_stripe(node_count, preset
     layout = StripeLayout(build_config(node_count, preset=preset))
     assert sorted(node for group in layout.groups for node in group) == list(range(node_count))
     assert all(4 <= layout.stripe_count <= len(group) < 60 for group in layout.groups)
+
+
+def build_bitmap(node_count, nodes):
+    return sum(1 << node for node in nodes).to_bytes(-(-node_count // 8), "little")
+
+
+@pytest.mark.parametrize("node_count", [150, 450])
+def test_plan_beside_f_absent_nodes_gives_each_group_enough_pieces(node_count):
+    tree = RelayTree(build_config(node_count, preset="wan", congestion_control="bbr"))
+    layout, generator = tree.stripe_layout, random.Random(node_count)
+    running = set(generator.sample(range(node_count), 2 * node_count // 3 + 1))
+    voters = build_bitmap(node_count, running)
+    for leader in generator.sample(sorted(running), 10):
+        counts = layout.count_delivered_pieces(leader, voters, voters)
+        plan = tree.planner.select_plan(4 << 20, leader, 0, False, counts)
+        received = Counter()
+        for stripe in (layout.get_stripe(index, leader) for index in range(plan.sent_count)):
+            if any(group[stripe] in running for group in layout.get_zone_groups(leader)):
+                for relay in {group[stripe] for group in layout.groups} & running:
+                    members, start, stop = layout.get_receivers(relay, voters)
+                    received.update(members[start:stop])
+        assert min(received[node] for node in running) == plan.data_count
+
+
+def test_qcs_that_omit_only_distant_nodes_or_disagree_name_no_absent_relays():
+    layout = StripeLayout(build_config(150, preset="wan"))
+    near, *distant = layout.groups
+    voters = build_bitmap(150, [*near, *(node for group in distant for node in group[:18])])
+    assert layout.count_delivered_pieces(near[0], voters, voters) is None
+    first, second = (
+        build_bitmap(150, [node for group in layout.groups for node in group[members]])
+        for members in (slice(21), slice(9, 30))
+    )
+    assert layout.count_delivered_pieces(near[10], first, first) is not None
+    assert layout.count_delivered_pieces(near[10], first, second) is None
 
 
 def test_no_node_is_absent_from_the_genesis_qc():

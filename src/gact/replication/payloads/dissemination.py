@@ -8,7 +8,7 @@ from gact.core.local_parameters import get_binding_timeout_us
 from gact.replication import sources
 from gact.replication.messages.blocks import Header, Proposal
 from gact.replication.messages.payloads import PayloadQuery
-from gact.replication.payloads import lateness
+from gact.replication.payloads import lateness, piece_repair
 from gact.replication.payloads.piece_sender import count_uncommitted_views, send_pieces
 from gact.replication.replica import Replica
 from gact.replication.sync import catch_up as sync
@@ -68,12 +68,15 @@ def relay_proposal(replica: Replica, proposal: Proposal) -> None:
 
 def expect_payload(replica: Replica, header: Header) -> None:
     environment = replica.environment
-    replica.awaited_header = header
+    parent, replica.awaited_header = replica.awaited_header, header
+    relay_tree = replica.shared.relay_tree
+    if parent and parent.digest == header.parent_qc.block_digest and relay_tree.is_striped(parent):
+        piece_repair.resume_repair(replica, parent.round)
     environment[_HEADER_ROUND], environment[_HEADER_TIME] = header.round, environment.now_us
     environment[_QUERY_COUNT] = 0
     timeout_us = get_maximum(replica.config.base_timeout_us, get_binding_timeout_us(environment))
-    delay_us = replica.shared.relay_tree.estimate_delay_us(header)
-    if replica.shared.relay_tree.is_striped(header) and not _is_stuck(replica):
+    delay_us = relay_tree.estimate_delay_us(header)
+    if relay_tree.is_striped(header) and not _is_stuck(replica):
         # Fetches of pieces and the leader's further parity go first: a whole copy costs far more.
         environment[FETCH_TIMER] = environment.now_us + get_maximum(delay_us, timeout_us // 2)
         return

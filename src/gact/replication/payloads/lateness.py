@@ -6,7 +6,9 @@ become later still. journal/catch-up.md has the measurements.
 
 from gact.core.environment import Register
 from gact.core.local import flag_less, get_maximum, select_value
+from gact.core.views import SPAN_ROUND_COUNT
 from gact.replication.messages.blocks import Header
+from gact.replication.payloads.piece_collections import COLLECTIONS
 from gact.replication.payloads.stripe_layout import OPEN_ROUND_COUNT
 from gact.replication.replica import Replica
 
@@ -57,7 +59,22 @@ def get_overdue_round(replica: Replica) -> int:
     entry = replica.entry
     if entry.round - entry.high_qc.round > 2 * replica.config.views.round_count:
         return entry.high_qc.round
-    return entry.high_qc.round - _get_awaited_round_count(replica)
+    round_number = entry.high_qc.round - _get_awaited_round_count(replica)
+    return get_maximum(round_number, _find_stalled_round(replica))
+
+
+def _find_stalled_round(replica: Replica) -> int:
+    """Return the last round of the first gap if its pieces have stopped arriving, or else 0.
+
+    A later payload has overtaken them, so they are probably withheld and not just late.
+    """
+    environment, orphans = replica.environment, replica.orphans.certified
+    last_round, arrival_us = orphans[0].parent_qc.round if orphans else 0, 0
+    for round_number in range(replica.tree.tip.round + 1, last_round + 1)[-SPAN_ROUND_COUNT:]:
+        collection = COLLECTIONS[round_number % OPEN_ROUND_COUNT]
+        arrival_us = get_maximum(arrival_us, environment[collection.arrival_us])
+    due_us = arrival_us + replica.config.base_timeout_us // 2
+    return last_round * flag_less(due_us, environment.now_us)
 
 
 def _get_awaited_round_count(replica: Replica) -> int:

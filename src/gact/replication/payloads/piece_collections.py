@@ -88,7 +88,7 @@ def update_loss(environment: Environment, relayed_count: int, sent_count: int) -
 
 
 def record_reported_loss(environment: Environment) -> None:
-    """A leader gets no pieces, so its neighbors' queries are its only sign of a loss."""
+    """A leader gets no pieces, so the need to send more is its only sign of a loss."""
     environment[_LOSS] += (_MAX_LOSS - environment[_LOSS]) // 3
 
 

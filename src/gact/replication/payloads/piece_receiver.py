@@ -23,10 +23,9 @@ from gact.replication.payloads.piece_collections import (
 )
 from gact.replication.payloads.reed_solomon import MAX_PIECE_COUNT
 from gact.replication.payloads.stripe_layout import OPEN_ROUND_COUNT, REPAIR_ROUND_COUNT
+from gact.replication.payloads.stripe_plans import MAX_EXPANSION
 from gact.replication.quorum.statements import build_piece_statement
 from gact.replication.replica import Replica
-
-MAX_EXPANSION = 6  # of `sent_count` over `data_count`
 
 _PADDING_BYTES = 64  # per piece
 

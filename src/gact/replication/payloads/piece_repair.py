@@ -1,10 +1,10 @@
 """Queries for the pieces that a node's relays did not bring, and their answers."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 from gact.core.config import NO_NODE
 from gact.core.effects import Relay
-from gact.core.environment import NEVER, Environment, Routine, RoutineResult, Table
+from gact.core.environment import NEVER, Environment, Register, Routine, RoutineResult, Table
 from gact.core.local import (
     flag_different,
     flag_less,
@@ -21,17 +21,25 @@ from gact.replication.payloads.piece_collections import (
     Collection,
     is_round_open,
     list_repair_rounds,
+    set_repair_time,
     update_repair_timer,
 )
 from gact.replication.payloads.stripe_layout import OPEN_ROUND_COUNT, REPAIR_ROUND_COUNT
+from gact.replication.payloads.stripe_plans import MIN_STRIPE_COUNT
 from gact.replication.replica import Replica
 
-_PIECE_REPAIR_COUNT, _MAX_REPAIR_COUNT = 2, 4  # the later ones ask for a whole copy
+_ROOTS = -1
+_ATTEMPTS = (0, False), (1, False), (0, True), (_ROOTS, False), (1, True)
+"""The rank of the neighboring group that each asks, and whether it asks for a whole copy."""
+
 _MAX_LATE_ROUND_COUNT = 8  # a node that awaits pieces for longer asks for no whole copy
 _MAX_QUERY_COUNT = 8  # per repair
 _QUERIES_PER_PIECE = 3  # with f faulty relays, about a third of the queries get an answer
+_REMOTE_TIMEOUT_COUNT = 2  # how long a zone is suspected
+_ROUND_BIT_COUNT = 60 // REPAIR_ROUND_COUNT
 
-_ANSWERED_ROUNDS = Table("answered_piece_round")  # the highest, by requester
+_REMOTE_EXPIRY = Register("remote_repair_expiry_us")
+_ANSWERED_ROUNDS = Table("answered_piece_rounds")  # by requester; the low bits of each recent one
 _STRIPE_SELECTION = Routine("stripe_selection", has_mailbox=False)
 
 
@@ -40,22 +48,58 @@ def request_pieces(replica: Replica) -> None:
     environment = replica.environment
     for round_number in list_repair_rounds(replica):
         collection = COLLECTIONS[round_number % OPEN_ROUND_COUNT]
-        if environment.now_us < environment[collection.repair_us]:
-            continue
-        idle_us = environment[collection.idle_us]
-        due_us = environment[collection.arrival_us] + idle_us
-        if (
-            not _lacks_payload(replica, round_number)
-            or environment[collection.round] != round_number
-        ):
-            due_us = NEVER
-        elif environment.now_us >= due_us:
-            _send_queries(replica, collection, round_number)
-            count = environment[collection.repair_count] = environment[collection.repair_count] + 1
-            is_last = 1 - flag_less(count, _MAX_REPAIR_COUNT)
-            due_us = select_value(is_last, NEVER, environment.now_us + idle_us)
-        environment[collection.repair_us] = due_us
+        if environment.now_us >= environment[collection.repair_us]:
+            environment[collection.repair_us] = _repair_round(replica, collection, round_number)
     update_repair_timer(replica)
+
+
+def resume_repair(replica: Replica, round_number: int) -> None:
+    """The round is certified, so other nodes have the striped payload that this one lacks."""
+    environment, collection = replica.environment, COLLECTIONS[round_number % OPEN_ROUND_COUNT]
+    time_us = environment[collection.repair_us]
+    set_repair_time(
+        replica, collection, select_value(flag_less(time_us, NEVER), time_us, environment.now_us)
+    )
+
+
+def _repair_round(replica: Replica, collection: Collection, round_number: int) -> int:
+    """Send the queries that are due, and return the time of the next ones."""
+    environment, layout = replica.environment, replica.shared.relay_tree.stripe_layout
+    has_remote_copy = len(layout.zones) > 1 and round_number <= replica.entry.high_qc.round
+    if not _lacks_payload(replica, round_number):
+        return NEVER
+    if len(layout.groups) == 1 and get_overdue_round(replica) < replica.entry.high_qc.round:
+        return NEVER  # only its own relays could answer, whose pieces are merely late
+    if environment[collection.round] != round_number:
+        if has_remote_copy:  # the first answer tells which other stripes the leader has used
+            _suspect_zone(replica)
+            count = min(MIN_STRIPE_COUNT, layout.stripe_count)
+            query = PieceQuery(round_number, is_whole=False)
+            _send_queries(replica, query, _get_neighbor_group(replica, 0), range(count), count)
+        return NEVER
+    idle_us = environment[collection.idle_us]
+    if environment.now_us < (due_us := environment[collection.arrival_us] + idle_us):
+        return due_us
+    attempt = int(environment[collection.repair_count])
+    if attempt == len(_ATTEMPTS):
+        if not has_remote_copy:
+            return NEVER
+        _suspect_zone(replica)
+        attempt = 0
+    _send_attempt(replica, collection, round_number, attempt)
+    environment[collection.repair_count] = attempt + 1
+    due_us = environment.now_us + idle_us + _flag_remote(replica) * replica.config.max_round_trip_us
+    return due_us if has_remote_copy or attempt + 1 < len(_ATTEMPTS) else NEVER
+
+
+def _suspect_zone(replica: Replica) -> None:
+    """Neither its relays nor its neighbors deliver a certified payload, so ask another zone."""
+    duration_us = _REMOTE_TIMEOUT_COUNT * replica.config.base_timeout_us
+    replica.environment[_REMOTE_EXPIRY] = replica.environment.now_us + duration_us
+
+
+def _flag_remote(replica: Replica) -> int:
+    return flag_less(replica.environment.now_us, replica.environment[_REMOTE_EXPIRY])
 
 
 def _lacks_payload(replica: Replica, round_number: int) -> bool:
@@ -68,11 +112,13 @@ def _lacks_payload(replica: Replica, round_number: int) -> bool:
     )
 
 
-def _send_queries(replica: Replica, collection: Collection, round_number: int) -> None:
+def _send_attempt(
+    replica: Replica, collection: Collection, round_number: int, attempt: int
+) -> None:
     environment, relay_tree = replica.environment, replica.shared.relay_tree
     layout, node = relay_tree.stripe_layout, environment.node_id
-    attempt = environment[collection.repair_count]
-    query = PieceQuery(round_number, is_whole=bool(attempt >= _PIECE_REPAIR_COUNT))
+    (rank, is_whole), leader = _ATTEMPTS[attempt], environment[collection.leader]
+    query = PieceQuery(round_number, is_whole)
     if query.is_whole:
         # The relays of its own stripe send the node pieces, which would queue behind the copy.
         stripes = [(look_up(layout.stripes, node) + 1) % layout.stripe_count]
@@ -85,14 +131,32 @@ def _send_queries(replica: Replica, collection: Collection, round_number: int) -
         _, (count, *stripes), _ = environment.call_routine(
             _STRIPE_SELECTION, _select_stripes, None, arguments
         )
-        leader = environment[collection.leader]
         groups = look_up(layout.group_indexes, node), look_up(layout.group_indexes, leader)
         replica.effects.append(
             relay_tree.build_optional_send(1 - flag_different(*groups), leader, query)
         )
-    relays, indexes = layout.list_neighbors(node, attempt, stripes)
-    for rank, index in enumerate(indexes):
-        replica.effects.append(Relay(relays, index, index + flag_less(rank, count), NO_NODE, query))
+    if rank == _ROOTS:
+        group_index = look_up(layout.zone_indexes, leader)
+    else:
+        group_index = _get_neighbor_group(replica, rank)
+    _send_queries(replica, query, group_index, stripes, count)
+
+
+def _get_neighbor_group(replica: Replica, rank: int) -> int:
+    layout, node = replica.shared.relay_tree.stripe_layout, replica.environment.node_id
+    rank += _flag_remote(replica) * look_up(layout.remote_ranks, node)
+    return layout.get_neighbor_group(node, rank)
+
+
+def _send_queries(
+    replica: Replica, query: PieceQuery, group_index: int, stripes: Iterable[int], count: int
+) -> None:
+    """Ask the relays of the first `count` of `stripes` in that group."""
+    layout = replica.shared.relay_tree.stripe_layout
+    relays, indexes = layout.list_group_relays(group_index, stripes)
+    for position, index in enumerate(indexes):
+        stop = index + flag_less(position, count)
+        replica.effects.append(Relay(relays, index, stop, NO_NODE, query))
 
 
 def _select_stripes(
@@ -113,7 +177,7 @@ def _select_stripes(
 
 
 def handle_query(replica: Replica, query: PieceQuery) -> None:
-    """Send the piece of this node's stripe, unless the requester has got it or a later one."""
+    """Send the piece of this node's stripe, unless the requester has got it."""
     environment, layout = replica.environment, replica.shared.relay_tree.stripe_layout
     position, requester = query.round % OPEN_ROUND_COUNT, environment.sender
     if query.round <= 0 or query.round not in list_repair_rounds(replica):
@@ -124,6 +188,9 @@ def handle_query(replica: Replica, query: PieceQuery) -> None:
     collection, bit = COLLECTIONS[position], look_up(layout.stripe_bits, environment.node_id)
     is_due = environment[collection.held_bits] & bit
     is_due *= 1 - flag_different(environment[collection.round], query.round)
-    if is_due * flag_less(environment.load_value(_ANSWERED_ROUNDS, requester), query.round):
-        environment.store_value(_ANSWERED_ROUNDS, requester, query.round)
+    shift, mask = _ROUND_BIT_COUNT * (query.round % REPAIR_ROUND_COUNT), (1 << _ROUND_BIT_COUNT) - 1
+    answered = environment.load_value(_ANSWERED_ROUNDS, requester)
+    change = (query.round % mask + 1 << shift) - (answered & mask << shift)
+    if is_due * flag_different(change, 0):
+        environment.store_value(_ANSWERED_ROUNDS, requester, answered + change)
         replica.effects.append(Resend(requester, OWN_PIECES, query.round % REPAIR_ROUND_COUNT))

@@ -45,15 +45,20 @@ def send_pieces(replica: Replica, proposal: Proposal) -> None:
     loss_fraction = piece_collections.read_loss_fraction(environment)
     if count_uncommitted_views(replica):  # whatever made that view fail may affect the relays too
         loss_fraction = max(loss_fraction, _FAULTY_LOSS_FRACTION)
+    layout, voters = replica.shared.relay_tree.stripe_layout, header.parent_qc.voters
+    earlier_voters = replica.tree.tip.header.parent_qc.voters
+    counts = layout.count_delivered_pieces(header.proposer, voters, earlier_voters)
     plan = replica.shared.relay_tree.planner.select_plan(
-        header.payload_bytes, header.proposer, loss_fraction, is_idle
+        header.payload_bytes, header.proposer, loss_fraction, is_idle, counts
     )
     environment[_DATA_COUNT], environment[_SENT_COUNT] = plan
     environment[_ROUND] = header.round
     _begin_attempt(environment, 0)
-    layout = replica.shared.relay_tree.stripe_layout
     roots = layout.list_roots(header.proposer, range(plan.sent_count))
     roots += _select_second_roots(replica, header, [layout.stripes[root] for root in roots])
+    if counts is not None:
+        stripes = {layout.stripes[root] for root in roots if has_node(voters, root)}
+        roots = [root for root in roots if layout.stripes[root] in stripes]
     replica.effects += build_transmissions(replica.shared, environment, proposal, plan, 0, roots)
 
 
@@ -81,7 +86,6 @@ def record_query(replica: Replica, query: PieceQuery) -> None:
         environment.store_value(_HAS_QUERIED, environment.sender, 1)
         environment[_QUERY_COUNT] += 1
         if 2 * environment[_QUERY_COUNT] >= len(group):
-            piece_collections.record_reported_loss(environment)
             resend_pieces(replica, block.proposal)
 
 
@@ -97,6 +101,7 @@ def resend_pieces(replica: Replica, proposal: Proposal) -> None:
     if attempt > _MAX_ATTEMPT:
         return
     _begin_attempt(environment, attempt)
+    piece_collections.record_reported_loss(environment)
     stop = min(plan.sent_count + plan.data_count, piece_count)
     indexes = range(plan.sent_count, stop) if attempt == 1 else range(plan.data_count)
     roots = layout.list_roots(leader, indexes, attempt - 1)

@@ -37,6 +37,7 @@ class StripeLayout:
         node_count = config.node_count
         self.zones = tuple(_deal_groups(config, nodes) for nodes in _list_zones(config))
         self.groups = groups = tuple(group for zone in self.zones for group in zone)
+        self._has_distant_zones = len(self.zones) > 1 and config.max_round_trip_us > 0
         self.stripe_count = min(MAX_PIECE_COUNT, *map(len, groups))
         positions = sorted(
             (node, index, stripe)
@@ -69,13 +70,18 @@ class StripeLayout:
         starts = [bounds[index + zone.start] for index, zone in enumerate(self._zone_ranges)]
         self._starts = tuple(starts[index] for index in self.group_indexes)
         self._neighbors = tuple(chain(*map(self._order_groups, range(len(groups)))))
+        # By node, the rank among its neighbors of its group's counterpart in the next zone.
+        self.remote_ranks = tuple(
+            (len(self._zone_ranges[index]) - 1 + index - start) % max(len(groups) - 1, 1)
+            for index, start in zip(self.group_indexes, self.zone_indexes, strict=True)
+        )
         self._group_array = np.array(self.group_indexes)
         self._group_sizes = np.array([len(group) for group in groups])
         self._successors = np.arange(node_count)  # the same stripe's relay in the zone's next group
         for zone in self.zones:
             for group, following in zip(zone, zone[1:] + zone[:1], strict=True):
                 self._successors[list(group[: self.stripe_count])] = following[: self.stripe_count]
-        self.find_absent_nodes = lru_cache(2)(self._find_absent_nodes)
+        self.find_absent_nodes = lru_cache(3)(self._find_absent_nodes)
         self._list_stops = lru_cache(REPAIR_ROUND_COUNT)(self._compute_stops)
 
     def get_index(self, stripe: int, leader: int) -> int:
@@ -105,14 +111,42 @@ class StripeLayout:
         """Return nodes, and the start and count of the relays of `root`'s stripe: its zone last."""
         return self._relays, look_up(self._relay_starts, root), len(self.groups)
 
-    def list_neighbors(
-        self, node: int, attempt: int, stripes: Iterable[int]
-    ) -> tuple[tuple[int, ...], list[int]]:
-        """Return nodes, and the index of a relay of each stripe for `node` to fetch from."""
+    def get_neighbor_group(self, node: int, rank: int) -> int:
+        """Return the index of a group for `node` to fetch from. Lower ranks are in its zone."""
         group_count = len(self.groups)
         row = look_up(self.group_indexes, node) * group_count
-        group_index = look_up(self._neighbors, row + attempt % group_count)
-        return self._relays, [2 * group_count * stripe + group_index for stripe in stripes]
+        return look_up(self._neighbors, row + rank % group_count)
+
+    def list_group_relays(
+        self, group_index: int, stripes: Iterable[int]
+    ) -> tuple[tuple[int, ...], list[int]]:
+        """Return nodes, and the index of the group's relay of each stripe."""
+        return self._relays, [2 * len(self.groups) * stripe + group_index for stripe in stripes]
+
+    def count_delivered_pieces(
+        self, leader: int, voters: bytes, earlier_voters: bytes
+    ) -> tuple[int, ...] | None:
+        """Return, by the number of stripes, the fewest pieces that a group gets through signers.
+
+        That needs two QCs that name the running nodes: they agree, reach into every group, and
+        also omit nodes near the leader. Otherwise return None: a QC omits distant nodes too.
+        """
+        is_absent = self.find_absent_nodes(voters)
+        stable_count = np.count_nonzero(is_absent & self.find_absent_nodes(earlier_voters))
+        omitted_count = len(is_absent) - int.from_bytes(voters, "little").bit_count()
+        if not self._has_distant_zones or 8 * stable_count <= 7 * omitted_count:
+            return None
+        zone = self._zone_ranges[self.group_indexes[leader]]
+        if 2 * is_absent[np.isin(self._group_array, zone)].mean() < is_absent.mean():
+            return None
+        relays = np.array([group[: self.stripe_count] for group in self.groups])
+        is_served, is_serving, others = ~is_absent, ~is_absent, self._successors
+        for _ in range(_MAX_ADOPTED_GROUP_COUNT):
+            is_serving &= is_absent[others]
+            is_served[others[is_serving]], others = True, self._successors[others]
+        has_root = ~is_absent[relays[zone]].all(axis=0)
+        has_root &= np.arange(self.stripe_count) != self.stripes[leader]
+        return (0, *np.cumsum(is_served[relays] & has_root, axis=1).min(axis=0).tolist())
 
     def _find_absent_nodes(self, voters: bytes) -> BoolArray:
         """A QC has only the first votes, so a group with few of them may just be distant."""

@@ -4,6 +4,7 @@ More stripes spread the bytes over more links and shorten slow start, but each c
 """
 
 from bisect import bisect
+from collections.abc import Sequence
 from functools import lru_cache
 from math import sqrt
 from typing import NamedTuple
@@ -12,7 +13,9 @@ from gact.core.config import ClusterConfig
 from gact.core.tcp_model import INITIAL_WINDOW_BYTES, MAX_WINDOW_BYTES
 from gact.replication.payloads.stripe_layout import StripeLayout
 
-_MIN_STRIPE_COUNT = 4  # each group has as many. With fewer, one faulty root would cost too much.
+MIN_STRIPE_COUNT = 4  # each group has as many. With fewer, one faulty root would cost too much.
+MAX_EXPANSION = 6  # of `sent_count` over `data_count`
+
 _PIECE_OVERHEAD_BYTES = 1 << 10  # the header, the signature and the frame
 _PARITY_DEVIATION_COUNT = 0.5
 _MAX_SLOWDOWN, _MAX_LOSSY_SLOWDOWN = 2.0, 1.05  # against the fastest number of stripes
@@ -41,19 +44,30 @@ class StripePlanner:
         )
 
     def select_plan(
-        self, payload_bytes: int, leader: int, loss_fraction: float = 0, is_idle: bool = True
+        self,
+        payload_bytes: int,
+        leader: int,
+        loss_fraction: float = 0,
+        is_idle: bool = True,
+        delivered_counts: tuple[int, ...] | None = None,
     ) -> StripePlan:
         """`is_idle` tells that the roots' connections have closed. CUBIC's are always cold.
 
         The leader's own stripe is left out, and not replaced: another one would be cold.
+        `delivered_counts`, by the number of stripes, replace the estimate from `loss_fraction`.
         """
         is_cold = is_idle or self._config.congestion_control == "cubic"
         is_cold &= 8 * self.estimate_slow_start_us(payload_bytes) > self._config.round_interval_us
         # Sizes are rounded up to an eighth of an octave, so most rounds find their count cached.
         shift = max(payload_bytes.bit_length() - 4, 0)
-        count = self._count_stripes(is_cold * -(-payload_bytes >> shift) << shift, loss_fraction)
-        count = min(count - (self._layout.stripes[leader] < count), self._layout.stripe_count - 1)
-        return StripePlan(max(_count_expected_pieces(count, loss_fraction), 1), count)
+        expected_counts = _list_expected_counts(self._layout.stripe_count, loss_fraction)
+        cold_bytes = is_cold * -(-payload_bytes >> shift) << shift
+        count = self._count_stripes(cold_bytes, delivered_counts or expected_counts)
+        sent_count = count - (self._layout.stripes[leader] < count)
+        sent_count = min(sent_count, self._layout.stripe_count - 1)
+        data_count = delivered_counts[count] if delivered_counts else expected_counts[sent_count]
+        min_count = -(-sent_count // MAX_EXPANSION)
+        return StripePlan(min(max(data_count, min_count), sent_count), sent_count)
 
     def _estimate_path_us(self, payload_bytes: int, leader: int) -> int:
         """Return the time from the proposal to the last piece, on cold connections."""
@@ -76,26 +90,26 @@ class StripePlanner:
         flight_count = (-(-size_bytes // INITIAL_WINDOW_BYTES)).bit_length()
         return max(flight_count - 1, 0) * self._round_trip_us
 
-    def _compute_stripe_count(self, cold_bytes: int, loss_fraction: float) -> int:
+    def _compute_stripe_count(self, cold_bytes: int, data_counts: tuple[int, ...]) -> int:
         """Return the fewest stripes that are nearly the fastest for a payload of `cold_bytes`.
 
         With 0, the count suits any size on warm connections, so each round uses the same ones.
         """
-        times_us = self._list_times_us(cold_bytes, loss_fraction)
+        times_us = self._list_times_us(cold_bytes, data_counts)
         best_us = min(times_us.values(), default=0)
         if cold_bytes:
             limit_us = max(best_us + self._round_trip_us / 2, 0.75 * self._config.round_interval_us)
         else:
-            lossless_us = min(self._list_times_us(0, 0).values())
+            lossless_us = min(self._list_times_us(0, range(len(data_counts))).values())
             limit_us = max(_MAX_SLOWDOWN * lossless_us, _MAX_LOSSY_SLOWDOWN * best_us)
         counts = (count for count, time_us in times_us.items() if time_us <= limit_us)
         return next(counts, self._layout.stripe_count)
 
-    def _list_times_us(self, cold_bytes: int, loss_fraction: float) -> dict[int, int]:
+    def _list_times_us(self, cold_bytes: int, data_counts: Sequence[int]) -> dict[int, int]:
         """Return the time of each number of stripes that is expected to deliver a piece."""
         times_us, leader_bytes_per_s = {}, self._rates[len(self._rates) // 2]
-        for count in range(_MIN_STRIPE_COUNT, self._layout.stripe_count + 1):
-            if (data_count := _count_expected_pieces(count, loss_fraction)) > 0:
+        for count in range(MIN_STRIPE_COUNT, self._layout.stripe_count + 1):
+            if (data_count := data_counts[count]) > 0:
                 piece_bytes = (cold_bytes or MAX_WINDOW_BYTES) // data_count + _PIECE_OVERHEAD_BYTES
                 window_us = self._round_trip_us * piece_bytes // MAX_WINDOW_BYTES
                 times_us[count] = (
@@ -115,7 +129,9 @@ class StripePlanner:
         return 4 * whole_us > 5 * self.estimate_path_us(payload_bytes, self._layout.groups[0][-1])
 
 
-def _count_expected_pieces(sent_count: int, loss_fraction: float) -> int:
-    """Return how many of the pieces reach most groups."""
-    deviation = sqrt(sent_count * loss_fraction * (1 - loss_fraction))
-    return int(sent_count * (1 - loss_fraction) - _PARITY_DEVIATION_COUNT * deviation)
+@lru_cache(64)
+def _list_expected_counts(stripe_count: int, loss_fraction: float) -> tuple[int, ...]:
+    """Return, by the number of sent pieces, how many reach most groups."""
+    margin = _PARITY_DEVIATION_COUNT * sqrt(loss_fraction * (1 - loss_fraction))
+    counts = range(stripe_count + 1)
+    return tuple(int(count * (1 - loss_fraction) - margin * sqrt(count)) for count in counts)
