@@ -98,3 +98,15 @@ def test_signals_count_only_toward_a_quorum(groups, is_valid):
 )
 def test_notices_and_blocking_sets_are_no_timeout_certificate(groups):
     assert not VERIFIER.is_valid_tc(build_tc(4, *groups))
+
+
+def test_short_timeouts_of_restarted_nodes_end_the_view_after_their_notices():
+    network = ScriptedNetwork(7)
+    network.set_parameters(timeout_ms=6000)
+    restarted, *others = list_followers(network)
+    network.set_parameters([restarted, *others[:2]], timeout_ms=1000)
+    network.run_to_round(2)
+    network.start_node(restarted)
+    network.run_to_round(8)
+    network.stop_node(network.get_leader(3))
+    assert network.run_to_round(13) < 2

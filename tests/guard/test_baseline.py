@@ -285,3 +285,10 @@ def test_view_that_others_end_before_half_of_the_timeout_adds_no_backoff(round_m
     driver.evaluate("timeout", round_ms, is_timeout_forced=True)
     timeout_ms = driver.evaluate("tc", failed_view_count=3).parameters.timeout_ms
     assert timeout_ms == pytest.approx(expected_ms, abs=1)
+
+
+@pytest.mark.parametrize(("is_late", "expected_exponent"), [(False, 0), (True, 5)])
+def test_view_in_which_the_node_abstains_counts_only_if_it_was_late(is_late, expected_exponent):
+    view = ViewProgress(expiry_count=1 + is_late, is_late=is_late)
+    state = fail_view(BaselineState(window=FAST_WINDOW, view=view), was_abstaining=True)
+    assert (state.timeout_exponent, state.failure_count) == (expected_exponent, is_late)

@@ -18,6 +18,7 @@ from gact.replication.messages.rounds import (
 from gact.replication.quorum.accumulator import Accumulator
 from gact.replication.quorum.statements import build_group_statement
 from gact.replication.replica import Replica
+from gact.replication.schedule import FIRST_COLLECTOR_COUNT
 
 _SHARES = Accumulator("view_change")  # the view's timeouts and notices, and the round's signals
 _VIEW = Register("collected_view")
@@ -25,7 +26,9 @@ _SIGNAL_ROUND = Register("collected_signal_round")
 _SIGNAL_COUNT = Register("collected_signal_count")
 _NOTICE_COUNT = Register("collected_notice_count")
 _GROUP_COUNTS = {SIGNAL_GROUP: _SIGNAL_COUNT, ABSTENTION_GROUP: _NOTICE_COUNT}
-_NOTICE_VIEW = Register("collected_notice_view")  # the last one in which a notice arrived
+_NOTICE_VIEW = Register(
+    "collected_notice_view", -FIRST_COLLECTOR_COUNT
+)  # the last one in which a notice arrived
 _WAITING_SINCE = Register("waiting_since_us", NEVER)  # the first timeout since `_ANNOUNCED`
 _ANNOUNCED = Register("announced_us", LONG_AGO)
 _SIGNALLED_VIEW = Register("signalled_view")  # the last one with a signal certificate
@@ -140,10 +143,14 @@ def _form_tc(replica: Replica) -> Certificates | None:
 
 
 def _form_signal_certificate(replica: Replica) -> SignalCertificate | None:
-    """Without notices and heartbeats, timers expire together, and a TC follows at once."""
+    """Without restarts and heartbeats, timers expire together, and a TC follows at once.
+
+    A restarted node has a shorter timeout than the others, also in the views after its notices.
+    """
     environment, config, entry = replica.environment, replica.config, replica.entry
     result = None
-    may_lack_timeouts = environment[_NOTICE_VIEW] == entry.view or environment[IS_LENGTHENED]
+    has_restarts = entry.view - environment[_NOTICE_VIEW] < FIRST_COLLECTOR_COUNT
+    may_lack_timeouts = has_restarts or environment[IS_LENGTHENED]
     if may_lack_timeouts and environment[_SIGNALLED_VIEW] != entry.view:
         signer_count = environment[_SHARES.sender_count] - environment[_SIGNAL_COUNT]
         result = _aggregate_groups(replica, ABSTENTION_GROUP, signer_count, config.blocking_count)

@@ -58,7 +58,8 @@ class BuiltinBaseline(Struct, frozen=True):
     def advance_state(self, state: BaselineState, facts: Facts) -> BaselineState:
         """Back off per failed view, not per expiry: an outage without a quorum adds nothing."""
         exponent, window = state.timeout_exponent, state.window
-        if facts.trigger == "tc" and state.view.is_ended_early:
+        lacks_votes = facts.was_abstaining and not state.view.is_late
+        if facts.trigger == "tc" and (state.view.is_ended_early or lacks_votes):
             # Such a view shows nothing about the timeout or the window.
             return replace(state, starts_span=True, view=ViewProgress())
         if facts.round_sample is not None:
