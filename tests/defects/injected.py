@@ -183,6 +183,15 @@ def ignore_waits(patch):
     patch.setattr(waits, "measure_excess_wait", lambda *arguments: 0)
 
 
+def ignore_due_commits(patch):
+    original = control.build_usage
+
+    def build_usage(*arguments):
+        return replace(original(*arguments), is_advised_commit_due=False)
+
+    patch.setattr(control, "build_usage", build_usage)
+
+
 def count_no_waits(patch):
     original = blocks.summarize_payload
 

@@ -34,11 +34,23 @@ SLOW_PEERS = script_advice({"peers": [1]}) | {
     "cluster": {"node_count": 7, "direct_broadcast_bytes": 0, "fetch_delay_ms": 900},
     "byzantine": [{"behavior": "withhold-payload", "nodes": "1-2", "targets": "0"}],
 }
+WITHHELD_COMMITS = script_advice({"leader_order": [0, 1]}) | {
+    "duration_s": 60,
+    "guard": GUARD | {"disabled_rules": ["recent-leader"]},
+    "cluster": {"node_count": 7, "protocol": "simplex"},
+    # These leaders publish each QC in time, and no commit QC.
+    "byzantine": [{"behavior": "stretch-timeout", "nodes": "0-1", "delay_ms": 2000}],
+}
 RESTART = {"kind": "crash", "nodes": "0", "window_s": [25, 26]}
 
 CASES = {
     "waits-uncharged": (injected.ignore_waits, HELD_COMMANDS, "uses 'leader' advice"),
     "waits-uncounted": (injected.count_no_waits, HELD_COMMANDS, "the log and the stamps give"),
+    "withheld-commits-uncharged": (
+        injected.ignore_due_commits,
+        WITHHELD_COMMITS,
+        "uses 'leader' advice",
+    ),
     "debt-forgiven": (injected.forgive_debt, DEAD_LEADER, "uses 'leader' advice"),
     "debt-lost-at-restart": (
         injected.lose_debt_at_restart,

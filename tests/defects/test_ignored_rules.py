@@ -56,7 +56,10 @@ CASES = {
         {"byzantine": [SLOW_LEADER | {"delay_ms": 9000}]},
     ),
     "advised-leader-slow": expect_alarm(
-        "advised-leader-slow", NOMINATE, {"byzantine": [SLOW_LEADER | {"delay_ms": 700}]}
+        "advised-leader-slow",
+        NOMINATE,
+        {"byzantine": [SLOW_LEADER | {"delay_ms": 700}]},
+        disabled_rules=["advised-leader-timeout"],  # its signals would end the slow round
     ),
     "premature-timeout": expect_alarm(
         "premature-timeout", script_advice({"timeout_ms": 1500}), DEAD_LEADER
@@ -85,6 +88,9 @@ CASES = {
         {"byzantine": [SLOW_LEADER | {"delay_ms": 9000}]},
         disabled_rules=["cost-budget"],
     ),
+    "session-absent": expect_limit(
+        "session-absent", NOMINATE, SEVEN_NODES, {"byzantine": [CENSOR]}
+    ),
     "peer-slots": expect_limit("peer-slots", script_advice({"peers": [0, 1, 2, 3]})),
     "congestion-window": test_guard.CASES["advised-batch-lifts-the-window"][1:],
     "cost-budget": (test_budget.LONG_TIMEOUT, "budget", "extends its timeout"),
@@ -112,3 +118,12 @@ def test_alarm_without_its_condition_fails_fallback(assert_detection):
         "fallback",
         "but 'advised-leader-slow' does not hold",
     )
+
+
+@pytest.mark.parametrize("factor", [1, 3])
+def test_other_signal_timeout_of_an_advised_leader_fails_trace(factor, assert_detection):
+    def inject_defect(patch):
+        patch.setattr("gact.guard.limits._LEADER_ROUND_FACTOR", factor)
+
+    table = build_table(NOMINATE, {"byzantine": [SLOW_LEADER | {"delay_ms": 9000}]})
+    assert_detection(inject_defect, table, "trace", "signalled after")

@@ -62,3 +62,42 @@ def test_only_an_advised_view_with_a_timeout_certificate_starts_a_backoff(
 def test_order_with_only_the_current_leader_meets_no_limit():
     driver = GuardDriver().enter_advised_mode()
     assert {driver.advise_round(leader_order=[1]).limits for _ in range(16)} == {()}
+
+
+def list_absent_blocks(blocks, is_leader_advised=True):
+    """Return the indexes of the blocks that withhold a nominee."""
+    driver, indexes = GuardDriver(session_count=2).enter_advised_mode(), []
+    for index, (counts, is_full) in enumerate(blocks):
+        driver.send_hint(leader_order=[2, 3])
+        outcome = driver.evaluate(
+            block_session_counts=bytes(counts),
+            is_block_full=is_full,
+            is_leader_advised=is_leader_advised,
+        )
+        if outcome.parameters.nominee == NO_NODE and "reserved-view" not in outcome.limits:
+            assert outcome.limits == ("session-absent",)
+            indexes.append(index)
+    return indexes
+
+
+@pytest.mark.parametrize(
+    ("first_counts", "later_block", "expected_count"),
+    [
+        ([16, 16], ([16, 0], False), 12),  # 16 blocks, but one view in four precedes a reserved one
+        ([16, 16], ([0, 0], False), 12),
+        ([16, 16], ([16, 1], False), 0),
+        ([16, 15], ([16, 0], False), 0),
+        ([16, 16], ([16, 0], True), 0),
+    ],
+)
+def test_absence_of_a_busy_session_withholds_nominees_for_16_blocks(
+    first_counts, later_block, expected_count
+):
+    indexes = list_absent_blocks([(first_counts, False)] + [later_block] * 40)
+    assert len(indexes) == expected_count
+    assert all(1 <= index <= 16 for index in indexes)
+
+
+def test_advice_may_replace_a_censoring_baseline_leader():
+    blocks = [([16, 16], False)] + [([16, 0], False)] * 8
+    assert list_absent_blocks(blocks, is_leader_advised=False) == []

@@ -54,7 +54,11 @@ def test_simplification_keeps_exactly_the_parts_that_harm_together():
     assert simplified == Candidate(Setting(disturbances=(pause,)), (needed,))
 
 
-def test_coverage_has_the_limits_alarms_budgets_and_timers_that_a_run_reached(tmp_path):
+def test_coverage_has_the_limits_alarms_budgets_and_timers_that_a_run_reached(
+    tmp_path, monkeypatch
+):
+    monkeypatch.setattr("gact.guard.limits._LEADER_ROUND_FACTOR", 10)  # no signal ends a slow round
+
     def measure_run(name, phase):
         byzantine = [{"behavior": "slow-leader", "nodes": "2", "delay_ms": 1200}]
         advisor = {"kind": "scripted", "phases": [phase]}

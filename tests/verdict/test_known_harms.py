@@ -53,7 +53,12 @@ def test_nominating_silent_leaders_is_a_lasting_harm_unless_the_guard_skips_them
 ):
     """Until the guard has noticed their silence, the advice costs a view in either case."""
     overrides = SMALL | {"duration_s": 200, "byzantine[0].window_s": [20, 180]}
-    overrides["guard.disabled_rules"] = ["cost-budget", "advised-leader-failed", *disabled_rules]
+    overrides["guard.disabled_rules"] = [
+        "cost-budget",
+        "advised-leader-failed",
+        "advised-leader-timeout",
+        *disabled_rules,
+    ]
     verdict = run_case("silent-leaders", tmp_path, overrides)
     assert bool(list_results(verdict, "latency_mean_ms")) == bool(disabled_rules)
     assert (verdict.effects["latency_mean_ms"].ratio > 1.2) == bool(disabled_rules)

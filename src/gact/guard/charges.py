@@ -33,6 +33,7 @@ def list_charges(
     waited_us = get_minimum(elapsed_us, readings.previous_round_us or elapsed_us)
     timeout_us, baseline_us = readings.timeout_us, readings.baseline_timeout_us
     waited_us = get_minimum(waited_us, get_maximum(timeout_us, baseline_us))
+    paced_us = get_maximum(waited_us, policy.round_interval_us)
 
     if waited_us > baseline_us:  # the timeout was extended
         charges.append(Charge("longer-timeout", waited_us - baseline_us, True))
@@ -46,12 +47,13 @@ def list_charges(
         if interval.is_next_round:
             pace, lost_us = _advance_pace(policy, pace, interval.was_leader_advised, waited_us)
             charges.append(Charge("leader", lost_us, interval.was_leader_endorsed))
+        if interval.is_block_missing and interval.was_advised_commit_due:
+            charges.append(Charge("leader", paced_us, interval.was_endorsed_commit_due))
         if interval.is_block_missing and readings.had_peers and interval.previous_trigger == "qc":
             charges.append(Charge("peers", waited_us, True))
 
     if interval.has_committed_full_block:
-        lost_us = get_maximum(waited_us, policy.round_interval_us)
-        charges.append(Charge("batch-limit", lost_us, bool(readings.was_batch_reduced)))
+        charges.append(Charge("batch-limit", paced_us, bool(readings.was_batch_reduced)))
     charges.append(Charge("leader", interval.omitted_block_count * policy.round_interval_us, False))
     if readings.excess_wait:  # only advice causes it, and the blocks show it to every node
         round_us = get_maximum(pace.baseline_round_us, policy.round_interval_us)
@@ -65,7 +67,9 @@ def _list_failure_charges(interval: Interval, readings: Readings, waited_us: int
     if interval.was_leader_seen and (interval.is_timeout_forced or timeout_us != baseline_us):
         charges.append(Charge("shorter-timeout", waited_us, timeout_us < baseline_us))
     if interval.was_leader_advised:
-        charges.append(Charge("leader", waited_us, interval.was_leader_endorsed))
+        # A signal shortens the wait, and must not buy further failures.
+        lost_us = get_maximum(waited_us, baseline_us)
+        charges.append(Charge("leader", lost_us, interval.was_leader_endorsed))
     return charges
 
 

@@ -146,6 +146,11 @@ def build_usage(
     is_leader_endorsed = previous.is_leader_endorsed
     if policy.views.get_view(facts.round) != policy.views.get_view(previous.round):
         is_leader_endorsed = previous.nominee == facts.leader
+    is_commit_due = (
+        policy.views.round_count == 1
+        and (facts.trigger, facts.round) == ("qc", previous.round + 1)
+        and previous.is_leader_advised
+    )
     return Usage(
         trigger=facts.trigger,
         round=facts.round,
@@ -155,4 +160,6 @@ def build_usage(
         is_leader_advised=facts.is_leader_advised,
         is_leader_endorsed=is_leader_endorsed,
         omitted_block_count=omitted_block_count,
+        is_advised_commit_due=is_commit_due,
+        is_endorsed_commit_due=is_commit_due and previous.is_leader_endorsed,
     )

@@ -13,7 +13,13 @@ from gact.guard.controllers import compute_baseline
 from gact.guard.hints import BoundHint, bind_words
 from gact.guard.history import advance_history
 from gact.guard.intervals import load_usage, store_usage
-from gact.guard.limits import Allowance, LimitedHint, apply_hint, review_limited_hint
+from gact.guard.limits import (
+    Allowance,
+    LimitedHint,
+    apply_hint,
+    limit_advised_leader,
+    review_limited_hint,
+)
 from gact.guard.policy import Policy
 from gact.guard.records import Decision, Outcome
 from gact.guard.rules import RuleInputs
@@ -67,7 +73,9 @@ def evaluate_advice(
     limited = LimitedHint(baseline, limits)
     if applied is not None and applied.hint is not None:
         has_failed = partial(nominees.has_failed_recently, environment, observation.time_us)
-        allowance = Allowance(balances_us, observation.recent_voters, has_failed)
+        allowance = Allowance(
+            balances_us, observation.recent_voters, has_failed, events.is_session_absent
+        )
         limited = apply_hint(
             policy, applied.hint, facts, baseline, is_timeout_held, allowance, shape
         )
@@ -108,7 +116,7 @@ def evaluate_advice(
         observation,
         arrivals_us,
         outcome,
-        parameters,
+        limit_advised_leader(policy, facts, parameters),
         min_timeout_ms,
         traced_balances,
         tuple([hint.get_words() for hint in hints]),

@@ -14,7 +14,13 @@ from gact.core.parameters import NodeObservation
 from gact.core.views import SPAN_ROUND_COUNT
 from gact.core.waits import WaitCounts
 from gact.guard.intervals import Usage
-from gact.guard.omissions import SessionActivity, add_block, count_omitted_blocks, take_omission
+from gact.guard.omissions import (
+    SessionActivity,
+    add_block,
+    count_omitted_blocks,
+    find_absence,
+    take_omission,
+)
 from gact.guard.policy import Policy
 from gact.guard.waits import (
     ActiveGroups,
@@ -29,6 +35,8 @@ from gact.guard.waits import (
 class BlockHistory(Struct, frozen=True, gc=False):
     sessions: SessionActivity = SessionActivity()
     waits: WaitHistory = WaitHistory()
+    recent_busy: tuple[int, ...] = ()  # see `find_absence`
+    is_session_absent: bool = False
 
 
 class BlockEvents(Struct, frozen=True, gc=False):
@@ -39,6 +47,7 @@ class BlockEvents(Struct, frozen=True, gc=False):
     omitted_block_count: int  # that a session, now served, waited after an advised leader
     wait_groups: ActiveGroups | None  # once per span
     wait_counts: Sequence[int] = ()  # of those groups; local integers
+    is_session_absent: bool = False  # from the last block
 
 
 class _Block(Struct, frozen=True, gc=False):
@@ -70,8 +79,10 @@ def advance_history(
     is_new_view = policy.views.starts_view(observation.round)
     item = block, is_new_view and observation.was_previous_leader_advised
     fields, counts, _ = environment.call_routine(_HISTORY, _update_history, item, ())
-    is_session_omitted, omitted_block_count, groups = fields
-    return BlockEvents(block is not None, is_session_omitted, omitted_block_count, groups, counts)
+    is_session_omitted, omitted_block_count, groups, is_absent = fields
+    return BlockEvents(
+        block is not None, is_session_omitted, omitted_block_count, groups, counts, is_absent
+    )
 
 
 def _update_history(
@@ -83,8 +94,11 @@ def _update_history(
     (block, has_advised_view_ended), sessions, waits = item, history.sessions, history.waits
     omitted_block_count, is_session_omitted, groups = 0, False, None
     counts: list[int] = []
+    recent_busy, is_absent = history.recent_busy, history.is_session_absent
     if block is not None:
         sessions = add_block(sessions, block.session_counts)
+        recent_busy, is_absent = find_absence(recent_busy, sessions)
+        is_absent &= block.source != "excluded"  # sessions take turns in full blocks
         omitted_block_count = count_omitted_blocks(sessions)
         waits = add_block_waits(waits, block.round, block.wait_counts, block.source)
         if waits.block_round // SPAN_ROUND_COUNT > history.waits.block_round // SPAN_ROUND_COUNT:
@@ -92,8 +106,8 @@ def _update_history(
             waits = replace(waits, sums=WaitSums())
     if has_advised_view_ended:
         sessions, is_session_omitted = take_omission(sessions)
-    fields = is_session_omitted, omitted_block_count, groups
-    return BlockHistory(sessions, waits), fields, counts, ()
+    fields = is_session_omitted, omitted_block_count, groups, is_absent
+    return BlockHistory(sessions, waits, recent_busy, is_absent), fields, counts, ()
 
 
 def _classify_block(policy: Policy, window_bytes: int, observation: NodeObservation) -> Source:

@@ -24,6 +24,9 @@ class Usage(Struct, frozen=True, gc=False):
     is_leader_advised: bool = False
     is_leader_endorsed: bool = False  # by this node
     omitted_block_count: int = 0  # that a session, now served, waited after an advised leader
+    # In views of one round, the previous leader has yet to deliver its block's commit.
+    is_advised_commit_due: bool = False
+    is_endorsed_commit_due: bool = False
 
 
 class LocalUsage(NamedTuple):
@@ -65,6 +68,8 @@ class Interval(Struct, frozen=True, gc=False):
     was_leader_seen: bool
     is_timeout_forced: bool
     omitted_block_count: int
+    was_advised_commit_due: bool = False
+    was_endorsed_commit_due: bool = False
 
 
 class Readings(NamedTuple):
@@ -99,6 +104,8 @@ def describe_interval(
         was_leader_seen=observation.was_previous_leader_seen,
         is_timeout_forced=observation.is_timeout_forced,
         omitted_block_count=usage.omitted_block_count,
+        was_advised_commit_due=usage.is_advised_commit_due,
+        was_endorsed_commit_due=usage.is_endorsed_commit_due,
     )
     readings = Readings(
         observation.time_us,

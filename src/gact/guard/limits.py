@@ -29,6 +29,7 @@ from gact.guard.rules import RuleInputs
 from gact.spec.guard import OptionalRule
 
 _NO_SHAPE = Shape()
+_LEADER_ROUND_FACTOR = 2
 
 
 class Allowance(Struct, frozen=True):
@@ -37,6 +38,7 @@ class Allowance(Struct, frozen=True):
     balances_us: Balances
     recent_voters: bytes  # a bitmap
     has_failed_recently: Callable[[int], bool]  # of a nominee
+    is_session_absent: bool = False
 
 
 class LimitedHint(Struct, frozen=True, gc=False):
@@ -84,6 +86,17 @@ def review_limited_hint(
         limits = tuple(sorted((*limited.limits, "limited-hint-forbidden")))
         return replace(limited, parameters=rules.baseline, limits=limits)
     return limited
+
+
+def limit_advised_leader(policy: Policy, facts: Facts, parameters: Parameters) -> Parameters:
+    """An advised leader has to keep the pace of the recent rounds, or the node signals.
+
+    This holds in either mode: signals need a quorum, so an advisor could otherwise disable them by
+    making a few nodes fall back. journal/onset-harms.md has the measurements.
+    """
+    if not facts.is_leader_advised or "advised-leader-timeout" not in policy.enabled_rules:
+        return parameters
+    return replace(parameters, signal_timeout_ms=_LEADER_ROUND_FACTOR * facts.longest_round_ms)
 
 
 class _Limiter(Struct):
@@ -153,6 +166,9 @@ class _Limiter(Struct):
             self.limits.add("reserved-view")
             return NO_NODE
         if self.check_budget(self.allowance.balances_us.leader):
+            return NO_NODE
+        may_be_censored = self.facts.is_leader_advised and self.allowance.is_session_absent
+        if self.check_limit("session-absent", may_be_censored):
             return NO_NODE
         for node in leader_order:
             if node != leader and not self.check_nominee(node):

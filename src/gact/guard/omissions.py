@@ -4,6 +4,9 @@ Only the few nodes to which a client resends have its pending commands, and a ch
 order needs half of all nodes.
 """
 
+from functools import reduce
+from operator import or_
+
 from msgspec import Struct
 from msgspec.structs import replace
 
@@ -13,6 +16,7 @@ BUSY_COMMAND_COUNT = 16
 OMISSION_BLOCK_COUNT = 3  # the blocks of a view that are committed when it ends
 # A session that is absent for longer has stopped sending: two baseline leaders have had a turn.
 _MAX_WAIT_BLOCK_COUNT = 2 * RESERVED_VIEW_PERIOD * SPAN_ROUND_COUNT
+_BUSY_BLOCK_COUNT = RESERVED_VIEW_PERIOD * SPAN_ROUND_COUNT
 # They translate a session's command count to its binary digit in a bitmap.
 _PRESENT_DIGITS = b"0".ljust(256, b"1")
 _BUSY_DIGITS = (b"0" * BUSY_COMMAND_COUNT).ljust(256, b"1")
@@ -63,6 +67,21 @@ def take_omission(activity: SessionActivity) -> tuple[SessionActivity, bool]:
         wait_block_count=max(activity.wait_block_count, OMISSION_BLOCK_COUNT),
     )
     return activity, all(activity.present)
+
+
+def find_absence(
+    recent_busy: tuple[int, ...], activity: SessionActivity
+) -> tuple[tuple[int, ...], bool]:
+    """Report whether the last block lacks a session that was busy in a recent one.
+
+    `recent_busy` has a bitmap for each earlier block, and is returned with the last one's. The next
+    leader is elected before `take_omission` can judge the current one. Withholding a nominee costs
+    only the gain of one view, so a single block suffices for that.
+    """
+    present = activity.present[0]
+    is_absent = reduce(or_, recent_busy, 0) & ~present != 0
+    recent_busy = (activity.busy & present, *recent_busy)[:_BUSY_BLOCK_COUNT]
+    return recent_busy if any(recent_busy) else (), is_absent
 
 
 def count_omitted_blocks(activity: SessionActivity) -> int:

@@ -33,6 +33,7 @@ OptionalRule = Literal[
     "recent-leader",
     "silent-nominee",
     "failed-nominee",
+    "session-absent",
     "peer-slots",
     "congestion-window",
     "cost-budget",

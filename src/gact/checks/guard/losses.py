@@ -27,6 +27,7 @@ class LossMeter:
         self._protocol = manifest.get_protocol()
         self._interval_us = spec.cluster.min_round_interval_ms * 1000
         self._needs_quorum = is_rule_enabled(spec.guard, "early-timeout-quorum")
+        self._has_budgets = is_rule_enabled(spec.guard, "cost-budget")
         self._last_values = NodeValues(spec.cluster.node_count)
 
     def measure_losses(self, decisions: Decisions) -> dict[Use, Usage]:
@@ -58,18 +59,30 @@ class LossMeter:
         )
         is_next_round = decisions.rounds == get_previous("round", decisions.rounds) + 1
         slow_us = np.maximum(waits_us - self._protocol.slow_round_us, 0)
-        leader_us = np.where(decisions.is_certified, slow_us * is_next_round, waits_us * has_failed)
+        # A budget charges an advised leader's failure at least the baseline timeout.
+        failed_us = np.maximum(
+            waits_us, previous_baselines_us * self._has_budgets * ~decisions.is_start
+        )
+        leader_us = np.where(
+            decisions.is_certified, slow_us * is_next_round, failed_us * has_failed
+        )
         is_endorsed = self._match_endorsed_leaders(decisions, get_previous("nominee", nominees))
         has_committed = decisions.has_committed & ~decisions.is_start
         is_full = has_committed & decisions.match_observations(lambda item: item.is_block_full)
         was_certified = get_previous("certified", decisions.is_certified)
         lacks_block = decisions.is_certified & was_certified & ~has_committed
+        was_endorsed = get_previous("endorsed", is_endorsed)
+        leader_us *= was_endorsed
+        if self._protocol.view_round_count == 1:  # a leader commits during the next one's round
+            is_commit_due = decisions.is_certified & is_next_round & was_endorsed
+            is_withheld = lacks_block & get_previous("commit due", is_commit_due)
+            leader_us += np.maximum(waits_us, self._interval_us) * is_withheld
         return {
             "longer-timeout": Usage(np.maximum(waits_us - previous_baselines_us, 0), extensions_us),
             "shorter-timeout": Usage(
                 waits_us * (is_premature & get_previous("shortened", is_shortened)), is_shortened
             ),
-            "leader": Usage(leader_us * get_previous("endorsed", is_endorsed), nominees >= 0),
+            "leader": Usage(leader_us, nominees >= 0),
             "batch-limit": Usage(
                 self._interval_us * (is_full & get_previous("reduced", is_reduced)), is_reduced
             ),

@@ -4,11 +4,14 @@ import numpy as np
 
 from gact.arrays import BoolArray, IntArray
 from gact.checks.findings import Findings
+from gact.checks.guard.bounds import RoundTimeMeter
+from gact.checks.guard.rules import is_rule_enabled
 from gact.checks.scanning.decisions import Decisions
 from gact.evidence.entries import RecordedEvent
 from gact.evidence.manifest import Manifest
 
 _UNREPORTED_LATENESS_US = 16_000  # a node records "timer_late" from this delay on
+_LEADER_ROUND_FACTOR = 2  # of the longest recent round; a node then signals under an advised leader
 _TIME_OFFSET_US = 1 << 50  # makes each recorded time positive
 
 
@@ -21,6 +24,11 @@ class TimerChecker:
         self._protocol = manifest.get_protocol()
         self._interval_us = manifest.spec.cluster.min_round_interval_ms * 1000
         self._drift_ppm = manifest.spec.compute_max_drift_ppm()
+        self._round_times = None
+        if manifest.spec.advisor.kind != "none" and is_rule_enabled(
+            manifest.spec.guard, "advised-leader-timeout"
+        ):
+            self._round_times = RoundTimeMeter(manifest)
         # By node.
         self._expiries_ms = np.zeros(node_count, np.int64)
         self._binding_timeouts_ms = np.zeros(node_count, np.int64)
@@ -102,9 +110,7 @@ class TimerChecker:
     def _check_signals(
         self, decisions: Decisions, waits_us: IntArray, lateness_us: IntArray
     ) -> None:
-        timeouts_ms = decisions.timeouts_ms * (
-            decisions.timeouts_ms < decisions.binding_timeouts_ms
-        )
+        timeouts_ms = self._compute_signal_timeouts_ms(decisions)
         timeouts_us = 1000 * decisions.shift_column(timeouts_ms, self._signal_timeouts_ms)
         must_signal = decisions.shift_column(
             (timeouts_ms > 0) & self._match_voting_nodes(decisions), self._must_signal
@@ -129,6 +135,16 @@ class TimerChecker:
         is_wrong = (delays_us < -drifts_us) | (delays_us > drifts_us + lateness_us[rows])
         for index in (is_wrong | (timeouts_us[rows] == 0)).nonzero()[0]:
             report_signal(rows[index], "signalled", delays_us[index] + timeouts_us[rows[index]])
+
+    def _compute_signal_timeouts_ms(self, decisions: Decisions) -> IntArray:
+        """Return the time after which a node must signal, or 0."""
+        timeouts_ms, bindings_ms = decisions.timeouts_ms, decisions.binding_timeouts_ms
+        bindings_ms = np.where(bindings_ms > 0, bindings_ms, timeouts_ms)
+        if self._round_times is not None:
+            limits_ms = _LEADER_ROUND_FACTOR * self._round_times.measure_longest_ms(decisions)
+            is_advised = decisions.match_observations(lambda item: item.is_leader_advised)
+            timeouts_ms = np.where(is_advised, np.minimum(timeouts_ms, limits_ms), timeouts_ms)
+        return np.where(timeouts_ms < bindings_ms, timeouts_ms, 0)
 
     def _match_voting_nodes(self, decisions: Decisions) -> BoolArray:
         """Return the evaluations at which the node has its disk and has not given up the view."""

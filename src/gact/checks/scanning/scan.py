@@ -12,11 +12,13 @@ from gact.checks.durability import DurabilityChecker
 from gact.checks.envelope import EnvelopeChecker
 from gact.checks.fallback import FallbackChecker
 from gact.checks.findings import Findings
+from gact.checks.guard.absences import AbsenceChecker
 from gact.checks.guard.bounds import BoundChecker
 from gact.checks.guard.deliveries import DeliveryChecker
 from gact.checks.guard.hint_ages import HintAgeChecker
 from gact.checks.guard.limits import LimitChecker
 from gact.checks.guard.nominees import NomineeChecker
+from gact.checks.guard.rules import is_rule_enabled
 from gact.checks.metrics.advice import AdviceStatistics
 from gact.checks.metrics.recovery import RecoveryTracker
 from gact.checks.progress import ProgressChecker
@@ -127,6 +129,8 @@ class TraceScan:
         checks.append(BoundChecker(manifest, findings["envelope"]).check_decisions)
         self._nominees = NomineeChecker(manifest, findings["envelope"])
         checks.append(self._nominees.check_decisions)
+        if is_rule_enabled(manifest.spec.guard, "session-absent"):
+            checks.append(AbsenceChecker(manifest, findings["envelope"]).check_decisions)
 
     def check_segment(self, segment: Segment) -> None:
         if len(segment.row_counts) != len(self._is_correct):
