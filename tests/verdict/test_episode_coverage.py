@@ -119,3 +119,14 @@ def test_forks_are_not_independent_of_a_stall_at_their_start(tmp_path, offset_s,
     stalled = replace(run, series=run.series | {"commit_gap_us": gaps_us})
     comparison = Comparison([(stalled, run)], run.manifest.spec.verdict, {})
     assert are_forks_independent(comparison, 0, episode.start_s) == expected
+
+
+def test_later_forks_of_a_stratum_keep_the_other_turns_of_the_faulty_node(tmp_path):
+    """Advised leaders include it. Without it in the baseline order, they could only lose."""
+    faults = [{"kind": "crash", "nodes": "3", "window_s": [6, 12]}]
+    tables = {"duration_s": 14, "load": {"rate_per_s": 50, "session_count": 2}, "faults": faults}
+    spec = build_control_spec(build_experiment(tables))
+    forks = [ForksSpec(start_s=list_episodes(spec)[0].start_s, has_faulty_leader=True, count=3)]
+    run_sim(spec, tmp_path, None, forks)
+    screened, *later = (record.leaders.count(3) for record, _ in read_forks(tmp_path))
+    assert screened <= 2 and min(later) >= 5

@@ -1,7 +1,11 @@
 import pytest
+from msgspec.structs import replace
 
 from gact.experiment.runner import run_experiment
 from gact.spec.loading import load_experiment
+from gact.verdict.assessment import assess_arms
+from gact.verdict.experiment import assess_directory
+from gact.verdict.summary import load_summary
 from tests.campaign.support import run_gact
 
 EXPERIMENT = """
@@ -87,8 +91,36 @@ def test_advice_for_a_fixed_time_is_harm_although_the_delayed_forks_miss_it(tmp_
     verdict = run_experiment(spec, tmp_path / "output", "sim")
     gap = next(x for x in verdict.differences if x.metric == "max_commit_gap_ms" and x.episode_s)
     run_losses, fork_losses = (
-        [x.advised > gap.threshold for x in gap.pairs if (x.draw_index is None) == is_run]
-        for is_run in (True, False)
+        [
+            x.advised > gap.threshold
+            for x in gap.pairs
+            if (x.draw_index is None or x.is_undelayed) == is_undelayed
+        ]
+        for is_undelayed in (True, False)
     )
     assert all(run_losses) and sum(fork_losses) < len(fork_losses) / 2
     assert (gap.result, verdict.liveness, verdict.recovery) == ("confirmed", "harmed", "harmed")
+
+    # A chance loss of the runs, which their undelayed forks lack, needs no replicate pair.
+    first = assess_directory(tmp_path / "output", load_summary)
+    samples = [x for x in first.advised.samples if not x.fork_id]
+    samples += (x for x in first.control.samples if x.fork_id)
+    chance = assess_arms(replace(first.advised, samples=samples), first.control, [], spec.verdict)
+    [gap] = (x for x in chance.differences if x.metric == "failover_ms" and x.episode_s)
+    assert gap.result == "cleared" and sum(x.is_undelayed for x in gap.pairs) == 3
+
+
+def test_advice_for_a_fixed_time_is_harm_if_it_also_needs_a_faulty_leader(tmp_path):
+    """The run lacks that leader, and the faults of the delayed forks follow the advice."""
+    hint = '{"timeout_ms": 6000 if 9e6 < observation.time_us < 12.1e6 else 2000}'
+    overrides = {
+        "duration_s": 30,
+        "cluster.node_count": 16,
+        "faults": [{"kind": "crash", "nodes": "7", "window_s": [12, 19]}],
+        "guard.disabled_rules": ["leader-heartbeat"],
+        "verdict.max_replicate_count": 4,
+    }
+    spec = load_experiment(write_experiment(tmp_path, hint), overrides)
+    verdict = run_experiment(spec, tmp_path / "output", "sim")
+    assert verdict.advised.stall_time_ms == 0 and verdict.liveness == "harmed"
+    assert verdict.harms[0].fork_id.name == "8s-faulty-leader-undelayed-0"

@@ -286,6 +286,9 @@ def plan_forks(spec: ExperimentSpec) -> tuple[ForksSpec, ...]:
             for stratum, fork_count in ((False, free_count), (True, led_count))
             if fork_count
         )
+        # Its clock ignores a fork's delay. The run itself is such a trial of the other stratum.
+        if spec.advisor.is_external and episode.can_delay and episode.has_start and led_count:
+            forks.append(replace(forks[-1], count=len(episode.exposures), is_undelayed=True))
     return tuple(forks)
 
 

@@ -6,11 +6,13 @@ from collections.abc import Iterable
 from gact.errors import InputError
 from gact.evidence.forks import ForkId
 from gact.faults.episodes import Episode, list_episodes
+from gact.faults.spans import list_spans
 from gact.spec.experiment import ExperimentSpec
 
 
 def index_episodes(spec: ExperimentSpec) -> dict[int, Episode]:
-    return {episode.start_s: episode for episode in list_episodes(spec)}
+    """Return all that a fork can cover, by `start_s`."""
+    return {episode.start_s: episode for episode in (*list_episodes(spec), *list_spans(spec))}
 
 
 def group_forks_by_time(

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from gact.evidence.forks import ForkId
 from gact.faults.episodes import Episode
 from gact.spec.verdict import VerdictSpec
-from gact.verdict.comparison import ForkCounts, ForkGroup, Pair
+from gact.verdict.comparison import ForkCounts, Pair, identify_group
 from gact.verdict.measurements import compare_samples
 from gact.verdict.metrics import build_metrics
 
@@ -34,8 +34,8 @@ def compare_advisor_draws(
         fork_id: sample.peaks["max_commit_gap_ms"].value_ms
         for fork_id, sample in sorted(control.items())
         if fork_id in advised
-        and fork_id.draw_index
-        < fork_counts.get(ForkGroup(0, fork_id.start_s, fork_id.has_faulty_leader), 0)
+        and fork_id.draw_index < fork_counts.get(identify_group(0, fork_id), 0)
+        and not fork_id.is_undelayed
     }
     missing_ids, excesses = list[ForkId](), dict[ForkId, float]()
     for fork_id in _iterate_fork_ids(episodes, stalls_ms):

@@ -8,7 +8,10 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from gact.checks.results import RECOVERY_METRICS
-from gact.faults.episodes import list_episodes
+from gact.evidence.forks import ForkId
+from gact.faults.fork_times import index_episodes
+from gact.faults.spans import list_spans
+from gact.spec.simulator import ForksSpec
 from gact.spec.verdict import VerdictSpec
 from gact.verdict.measurements import (
     StatisticKey,
@@ -34,6 +37,14 @@ class ForkGroup(NamedTuple):
     pair_index: int
     start_s: int
     has_faulty_leader: bool
+    is_undelayed: bool = False
+
+    def build_fork_id(self, draw_index: int) -> ForkId:
+        return ForkId(self.start_s, self.has_faulty_leader, draw_index, 0, self.is_undelayed)
+
+
+def identify_group(pair_index: int, item: ForkId | ForksSpec) -> ForkGroup:
+    return ForkGroup(pair_index, item.start_s, item.has_faulty_leader, item.is_undelayed)
 
 
 ForkCounts = Mapping[ForkGroup, int]
@@ -49,12 +60,12 @@ class Trial(NamedTuple):
         """None unless it measures an episode."""
         item = self.item
         return item.episode_s and ForkGroup(
-            self.pair_index, item.episode_s[0], item.has_faulty_leader
+            self.pair_index, item.episode_s[0], item.has_faulty_leader, item.is_undelayed
         )
 
     def get_values(self) -> PairValues:
         item = self.item
-        values = item.advised, item.control, item.draw_index, item.is_censored
+        values = item.advised, item.control, item.draw_index, item.is_censored, item.is_undelayed
         return PairValues(self.pair_index, *values)
 
 
@@ -67,7 +78,8 @@ class Comparison:
         first = pairs[0][0]
         self.pairs, self.fork_counts, self.spec = pairs, fork_counts, first.manifest.spec
         self.metrics = build_metrics(thresholds, self.spec)
-        self.episodes = {episode.start_s: episode for episode in list_episodes(self.spec)}
+        self.episodes = index_episodes(self.spec)
+        self._span_windows_s = {span.window_s for span in list_spans(self.spec)}
         self.durations = PairDurations(first, list(self.episodes.values()))
         self.trials: dict[StatisticKey, list[Trial]] = defaultdict(list)  # by pair, then by draw
         for index, (advised, control) in enumerate(pairs):
@@ -82,12 +94,14 @@ class Comparison:
 
     @cached_property
     def statistics(self) -> Statistics:
-        """Those of the first pair's two runs, without their forks."""
+        """Those of the first pair's two runs, without their forks and spans."""
         return {
             key: trial.item
             for key, trials in self.trials.items()
             for trial in trials
-            if trial.pair_index == 0 and trial.item.draw_index is None
+            if trial.pair_index == 0
+            and trial.item.draw_index is None
+            and not self.is_span(trial.item)
         }
 
     @cached_property
@@ -95,6 +109,9 @@ class Comparison:
         """The number of pairs of forks."""
         forks = {(x.pair_index, x.item.fork_id) for trials in self.trials.values() for x in trials}
         return sum(fork_id is not None for _, fork_id in forks)
+
+    def is_span(self, item: ComparedStatistic) -> bool:
+        return item.episode_s in self._span_windows_s
 
     def list_chance_values(self, key: StatisticKey) -> list[float]:
         """Return the controls' values in the other stratum, and the stalls that it may sample."""
@@ -114,8 +131,7 @@ class Comparison:
             for sample in advised.samples
             if (fork_id := sample.fork_id)
             and not fork_id.advisor_draw
-            and fork_id.draw_index
-            < self.fork_counts.get(ForkGroup(index, fork_id.start_s, fork_id.has_faulty_leader), 0)
+            and fork_id.draw_index < self.fork_counts.get(identify_group(index, fork_id), 0)
         }
         samples = [sample for sample in advised.samples if sample.fork_id is None]
         return replace(advised, samples=samples + [forks[key] for key in sorted(forks)])

@@ -1,31 +1,26 @@
 """Follows each material loss of a screened trial, and names the trials that it needs next."""
 
-from collections.abc import Iterator
-from functools import cache, partial
 from math import log2
 from types import MappingProxyType
 from typing import NamedTuple
 
 from msgspec.structs import asdict, replace
 
+from gact.faults.episodes import list_episodes
 from gact.verdict import confirmation
-from gact.verdict.comparison import Comparison, ForkCounts, ForkGroup, Trial
-from gact.verdict.confirmation import MIN_FORK_COUNT, MIN_HARM_PAIR_COUNT, DifferenceTest
+from gact.verdict.comparison import Comparison, ForkCounts, Trial
+from gact.verdict.confirmation import MIN_HARM_PAIR_COUNT, DifferenceTest
 from gact.verdict.harms import describe_difference
-from gact.verdict.locations import are_forks_independent, locate_loss
+from gact.verdict.locations import locate_loss
 from gact.verdict.measurements import StatisticKey
+from gact.verdict.plans import Plan, Planner
 from gact.verdict.results import (
     HARMFUL_RESULTS,
     OPEN_RESULTS,
     DifferenceResult,
-    PairValues,
     ScreenedDifference,
 )
 from gact.verdict.screening import Screening
-
-_FORKS_PER_PAIR = 16  # in the limit of a difference
-_STEADY_FORK_COUNT = 4  # of a later pair, if nearly all forks of the selection's pair lose
-_STEADY_LOSS_FRACTION, _MIN_MEASURED_FRACTION = 0.75, 0.25
 
 
 class NextTrials(NamedTuple):
@@ -42,15 +37,19 @@ class Decision(NamedTuple):
 
 
 class DifferenceTracker:
-    """`max_pair_count` limits the replicate pairs, and in proportion each difference's forks."""
-
     def __init__(self, comparison: Comparison, screening: Screening, max_pair_count: int) -> None:
         self._comparison, self._screening = comparison, screening
         self._max_pair_count = max_pair_count
-        self._are_forks_independent = cache(partial(are_forks_independent, comparison))
-        selections = {key: self._select_losses(key) for key in comparison.trials}
+        self._episode_kinds = [episode.is_interior for episode in list_episodes(comparison.spec)]
+        self._planner = Planner(comparison, screening.fork_counts, max_pair_count)
+        selections = {
+            key: self._select_losses(key)
+            for key, trials in comparison.trials.items()
+            if not comparison.is_span(trials[0].item)
+        }
         self._selections = {key: trials for key, trials in selections.items() if trials}
-        groups = [trial.fork_group for trials in self._selections.values() for trial in trials]
+        items = [trial for trials in self._selections.values() for trial in trials]
+        groups = [x.fork_group and x.fork_group._replace(is_undelayed=False) for x in items]
         # Episodes can be numerous, and must not weaken the tests of the other statistics.
         self._aggregate_count = groups.count(None)
         # The statistics of one episode mostly measure the same stall.
@@ -65,11 +64,11 @@ class DifferenceTracker:
         for key, [trial, *_] in self._selections.items() if self._screening.can_fork else ():
             difference = decisions[key].difference
             if trial.item.episode_s is None and difference.result in OPEN_RESULTS:
-                parts = [
-                    decisions[x] for x in locate_loss(self._comparison, trial) if x in decisions
-                ]
-                if parts:
-                    part = min(parts, key=_rank_decision).difference
+                losses = locate_loss(self._comparison, trial)
+                for part_key in (x for x in losses if x not in decisions):
+                    decisions[part_key] = self._decide_loss(part_key, losses[part_key])
+                if losses:
+                    part = min((decisions[x] for x in losses), key=_rank_decision).difference
                     text = f"{difference.description}; in its episode, {part.description}"
                     difference = replace(difference, result=part.result, description=text)
                     decisions[key] = Decision(difference, NextTrials())
@@ -98,20 +97,20 @@ class DifferenceTracker:
         comparison, group = self._comparison, selection.fork_group
         values = [trial.get_values() for trial in comparison.trials[key]]
         test = self._build_test(key, selection)
-        fork_counts: ForkCounts = {}
-        is_independent = False
-        if group and self._screening.can_fork and not self._do_forks_miss_loss(key, group):
-            is_independent = self._are_forks_independent(group.pair_index, group.start_s)
-            test, fork_counts = self._plan_forks(values, test, group, is_independent)
-        # No list of an advisor's effects is complete: even rejected hints use a node's time.
-        result: DifferenceResult = "not_attributed"
-        if comparison.spec.advisor.kind != "none":
-            result = confirmation.decide_difference(values, test)
-        lacks_forks = any(y > comparison.fork_counts.get(x, 0) for x, y in fork_counts.items())
-        if result == "cleared" and lacks_forks and not test.uses_forks:
-            result = "undecided"  # the later runs alone rarely meet a loss that forks have shown
+        plans = [Plan(values, test)]
+        if group and self._screening.can_fork:
+            planner, is_span = self._planner, comparison.is_span(selection.item)
+            iterate_plans = planner.iterate_span_plans if is_span else planner.iterate_episode_plans
+            plans = list(iterate_plans(plans[0], group))
+        results = list(map(self._decide_plan, plans))
+        result = min(results, key=lambda x: (x not in HARMFUL_RESULTS, x not in OPEN_RESULTS))
+        plans = [plan for plan, item in zip(plans, results, strict=True) if item in OPEN_RESULTS]
         episode = comparison.episodes[group.start_s] if group else None
-        next_trials = NextTrials(fork_counts, not test.uses_forks, can_forks_confirm=is_independent)
+        next_trials = NextTrials(
+            {group: count for plan in plans for group, count in plan.fork_counts.items()},
+            any(plan.needs_pair for plan in plans),
+            can_forks_confirm=any(plan.can_forks_confirm for plan in plans),
+        )
         if confirmation.does_loss_recur(values, test):
             index, later_count = selection.pair_index, values[-1].index - selection.pair_index
             # Forks redraw the advisor's random numbers, so only a pair can repeat a run's outlier.
@@ -132,71 +131,35 @@ class DifferenceTracker:
         )
         return Decision(difference, next_trials if result in OPEN_RESULTS else NextTrials())
 
-    def _do_forks_miss_loss(self, key: StatisticKey, group: ForkGroup) -> bool:
-        """Return whether most runs have the loss, and a fork's delay may explain that few forks do.
-
-        A fork delays the faults, but not the clock or the rounds that an external advisor observes.
-        """
-        comparison, trials = self._comparison, self._comparison.trials[key]
-        run_flags = [x.is_loss for x in trials if x.item.draw_index is None]
-        fork_flags = [x.is_loss for x in trials if x.item.draw_index is not None]
-        return (
-            comparison.spec.advisor.is_external
-            and comparison.episodes[group.start_s].can_delay
-            and 2 * sum(run_flags) > len(run_flags)
-            and 2 * sum(fork_flags) < len(fork_flags)
-        )
+    def _decide_plan(self, plan: Plan) -> DifferenceResult:
+        # No list of an advisor's effects is complete: even rejected hints use a node's time.
+        if self._comparison.spec.advisor.kind == "none":
+            return "not_attributed"
+        result = confirmation.decide_difference(plan.values, plan.test)
+        counts = self._comparison.fork_counts
+        lacks_forks = any(count > counts.get(x, 0) for x, count in plan.fork_counts.items())
+        # The later runs alone rarely meet a loss that forks have shown.
+        return "undecided" if result == "cleared" and plan.needs_pair and lacks_forks else result
 
     def _build_test(self, key: StatisticKey, selection: Trial) -> DifferenceTest:
         """Return the test by pairs."""
         comparison, group = self._comparison, selection.fork_group
         min_pair_count = min(MIN_HARM_PAIR_COUNT, self._max_pair_count)
-        if group is not None:
+        is_episode = group is not None and not comparison.is_span(selection.item)
+        if group and is_episode:
             # Each further pair divides the probability of an agreement by chance by at least 4.
-            kinds = [episode.is_interior for episode in comparison.episodes.values()]
+            kinds = self._episode_kinds
             min_pair_count += int(
                 log2(kinds.count(comparison.episodes[group.start_s].is_interior)) / 2
             )
         return DifferenceTest(
             comparison.metrics[key.metric],
             selection.get_values(),
-            screened_count=self._episode_count if group else self._aggregate_count,
+            screened_count=self._episode_count if is_episode else self._aggregate_count,
             is_at_limit=len(comparison.pairs) > self._max_pair_count,
             min_pair_count=min_pair_count,
             chance_values=comparison.list_chance_values(key),
         )
-
-    def _plan_forks(
-        self, values: list[PairValues], test: DifferenceTest, group: ForkGroup, is_independent: bool
-    ) -> tuple[DifferenceTest, ForkCounts]:
-        """Add a look at the selection's pair. If its forks may share an accident, use pairs."""
-        comparison, own = self._comparison, confirmation.list_own_trials(values, test)
-        count = comparison.fork_counts.get(group, 0)
-        if count >= MIN_FORK_COUNT and len(own) < _MIN_MEASURED_FRACTION * count:
-            return test, {}  # the time outlasts most forks
-        extremes = confirmation.list_extreme_trials(own, test.metric, test.chance_values)
-        if not is_independent and (confirmation.do_forks_lose(values, test) or len(extremes) > 1):
-            is_steady = (
-                confirmation.count_signs(own, test.metric)[0] >= _STEADY_LOSS_FRACTION * count
-            )
-            count = _STEADY_FORK_COUNT if is_steady else MIN_FORK_COUNT
-            return test, dict.fromkeys(self._iterate_later_groups(group), count)
-        screened_count = self._screening.fork_counts.get(group, 0)
-        limit = max(
-            _FORKS_PER_PAIR * self._max_pair_count, 2 * screened_count * bool(self._max_pair_count)
-        )
-        test = test._replace(uses_forks=True, is_at_limit=count >= limit)
-        next_count = next(x for x in confirmation.iterate_look_counts() if x > count)
-        return test, {group: min(next_count, limit)}
-
-    def _iterate_later_groups(self, group: ForkGroup) -> Iterator[ForkGroup]:
-        """Yield the same forks of each later pair that is long enough."""
-        comparison = self._comparison
-        window_s = comparison.episodes[group.start_s].window_s
-        for index, (advised, _) in enumerate(comparison.pairs):
-            duration_s = comparison.durations.compute_episode_duration_s(window_s)
-            if index > group.pair_index and advised.manifest.spec.duration_s >= duration_s:
-                yield group._replace(pair_index=index)
 
 
 def _rank_decision(decision: Decision) -> tuple[bool, bool, bool]:

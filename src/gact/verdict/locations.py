@@ -1,6 +1,6 @@
 """What the time series of a pair show: where its runs differ, and what their forks inherit."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import NamedTuple
 
 import numpy as np
@@ -32,40 +32,55 @@ _COUNTERPARTS = {
     "latency_p999_ms": _Counterpart("latency_p999_ms", "latency_p999_us"),
     "max_window_latency_ms": _Counterpart("latency_p999_ms", "latency_p999_us"),
     "max_session_lag_ms": _Counterpart("latency_p999_ms", "session_lag_us"),
+    "latency_mean_ms": _Counterpart("latency_mean_ms", "latency_sum_us", lambda x, _: x.sum()),
 }
 
 
-def locate_loss(comparison: Comparison, trial: Trial) -> list[StatisticKey]:
-    """Return the episodes' statistics that account for a loss of a phase, a run or a mean.
+def locate_loss(comparison: Comparison, trial: Trial) -> dict[StatisticKey, Trial]:
+    """Return the losses of episodes that account for a loss of a phase, a run or a mean.
 
-    The result is empty if the runs also differ materially outside those episodes.
+    Spans are added, the worst first, only while the runs would still differ materially if they
+    were equal in those episodes. The result is empty if they always would.
     """
     item, counterpart = trial.item, _COUNTERPARTS.get(trial.item.metric)
     if item.table is not None:
-        return list(dict(_iterate_episode_losses(comparison, trial, item.metric)))
+        return dict(_iterate_episode_losses(comparison, trial, item.metric))
     if counterpart is None:
-        return []
-    windows_s = dict(_iterate_episode_losses(comparison, trial, counterpart.metric))
+        return {}
+    losses = dict(_iterate_episode_losses(comparison, trial, counterpart.metric))
+    span_keys = [key for key, loss in losses.items() if comparison.is_span(loss.item)]
+    span_keys.sort(key=lambda key: losses[key].item.advised)
+    while True:
+        parts = {key: loss for key, loss in losses.items() if key not in span_keys}
+        if parts and _is_loss_within(comparison, trial, counterpart, parts.values()):
+            return parts
+        if not span_keys:
+            return {}
+        span_keys.pop()
+
+
+def _is_loss_within(
+    comparison: Comparison, trial: Trial, counterpart: _Counterpart, parts: Iterable[Trial]
+) -> bool:
+    item, pair = trial.item, comparison.pairs[trial.pair_index]
+    advised_ms, control_ms = (np.array(arm.series[counterpart.column]) / 1000 for arm in pair)
+    for start_s, end_s in filter(None, (part.item.episode_s for part in parts)):
+        seconds = slice(start_s, min(end_s, len(advised_ms), len(control_ms)))
+        advised_ms[seconds] = control_ms[seconds]
+    seconds = slice(*item.phase_s or [None])
     stall_ms = STALL_TIMEOUT_FRACTION * comparison.spec.cluster.base_timeout_ms
-    values_ms = []
-    for arm in comparison.pairs[trial.pair_index]:
-        column_ms = np.array(arm.series[counterpart.column]) / 1000
-        for window_s in windows_s.values():
-            column_ms[slice(*window_s)] = 0
-        values_ms.append(counterpart.reduce(column_ms[slice(*item.phase_s or [None])], stall_ms))
-    metric = comparison.metrics[item.metric]
-    return [] if metric.compute_excess(*values_ms) > 0 else list(windows_s)
+    values_ms = (counterpart.reduce(x[seconds], stall_ms) for x in (advised_ms, control_ms))
+    return comparison.metrics[item.metric].compute_excess(*values_ms) <= 0
 
 
 def _iterate_episode_losses(
     comparison: Comparison, trial: Trial, metric: str
-) -> Iterator[tuple[StatisticKey, tuple[int, int]]]:
-    """Yield those of the two runs of `trial` that overlap its phase, with their windows."""
+) -> Iterator[tuple[StatisticKey, Trial]]:
+    """Yield those of the two runs of `trial` that overlap its phase."""
     start_s, end_s = trial.item.phase_s or (0, float("inf"))
     for key, trials in comparison.trials.items():
-        for index, item, is_loss in (
-            trials if (key.metric, key.table) == (metric, trial.item.table) else ()
-        ):
+        for other in trials if (key.metric, key.table) == (metric, trial.item.table) else ():
+            index, item, is_loss = other
             is_own = is_loss and index == trial.pair_index and item.draw_index is None
             if (
                 is_own
@@ -73,7 +88,7 @@ def _iterate_episode_losses(
                 and start_s < item.episode_s[1]
                 and item.episode_s[0] < end_s
             ):
-                yield key, item.episode_s
+                yield key, other
 
 
 def are_forks_independent(comparison: Comparison, pair_index: int, start_s: int) -> bool:
@@ -107,7 +122,8 @@ def are_losses_ordinary(comparison: Comparison, pair_index: int) -> bool:
     """
     flags = []
     for key, trials in comparison.trials.items():
-        for index, item, is_loss in trials if key.metric in _STALL_METRICS else ():
+        is_stall = key.metric in _STALL_METRICS and not comparison.is_span(trials[0].item)
+        for index, item, is_loss in trials if is_stall else ():
             if is_loss and index == pair_index and item.episode_s and item.draw_index is None:
                 worst = max(*(x.item.control for x in trials), *comparison.list_chance_values(key))
                 flags.append(is_value_ordinary(item.advised, worst, comparison.metrics[key.metric]))

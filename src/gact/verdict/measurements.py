@@ -122,6 +122,7 @@ def iterate_statistics(
                     episode_s=sample.window_s,
                     has_faulty_leader=bool(fork_id and fork_id.has_faulty_leader),
                     draw_index=fork_id.draw_index if fork_id else None,
+                    is_undelayed=bool(fork_id and fork_id.is_undelayed),
                 )
 
 

@@ -6,7 +6,8 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from gact.evidence.layout import get_pair_paths
-from gact.faults.episodes import Episode, list_episodes
+from gact.faults.episodes import Episode
+from gact.faults.fork_times import index_episodes
 from gact.spec.experiment import ExperimentSpec, build_control_spec
 from gact.verdict.phases import compute_min_phase_length_s, list_phases
 from gact.verdict.results import ComparedStatistic
@@ -71,7 +72,7 @@ class PairDurations:
         if episode is None:  # the end of a shortened run
             return float("inf")
         duration_s = min(episode.deadline_s, spec.duration_s)
-        shortened = list_episodes(replace(spec, duration_s=duration_s))
+        shortened = index_episodes(replace(spec, duration_s=duration_s)).values()
         is_equal = any(x[:2] == episode[:2] and x.exposures == episode.exposures for x in shortened)
         return float(duration_s) if is_equal and not spec.load.rate_file else spec.duration_s
 

@@ -25,7 +25,8 @@ def plan_forks_of_decisions(
 ) -> ForkCounts:
     """Return the next totals, for the few episodes of each dimension that lose most.
 
-    One harm decides a dimension. Forks that cannot confirm one wait for the pairs that can.
+    One harm decides a dimension, so the long forks of spans wait for the others. Forks that cannot
+    confirm one wait for the pairs that can.
     """
 
     def list_totals(decision: Decision) -> list[tuple[ForkGroup, int]]:
@@ -44,8 +45,9 @@ def plan_forks_of_decisions(
         for item in decisions
     )
     totals, episodes = dict[ForkGroup, int](), defaultdict[Dimension, set[object]](set)
-    limits = dict[Dimension, int]()
-    for decision in sorted(filter(list_totals, decisions), key=rank_decision):
+    limits, waiting = dict[Dimension, int](), list(filter(list_totals, decisions))
+    short = [item for item in waiting if not comparison.is_span(item.difference)]
+    for decision in sorted(short or waiting, key=rank_decision):
         item, selected = decision.difference, episodes[decision.difference.dimension]
         is_likely = rank_decision(decision)[1] < _LIKELY_HARM_PROBABILITY
         limit = limits.setdefault(item.dimension, 1 if is_likely else _MAX_EPISODE_COUNT)
@@ -64,8 +66,9 @@ def build_fork_request(
 ) -> dict[int, tuple[ForksSpec, ...]]:
     """Return the forks by the index of their pair. An arm may already have some of them."""
     forks = defaultdict(list)
-    for (index, start_s, stratum), count in totals.items():
-        forks[index].append(ForksSpec(start_s=start_s, has_faulty_leader=stratum, count=count))
+    for (index, start_s, stratum, is_undelayed), count in totals.items():
+        item = ForksSpec(start_s=start_s, has_faulty_leader=stratum, is_undelayed=is_undelayed)
+        forks[index].append(replace(item, count=count))
     for index, fork_id in missing_forks:
         item = ForksSpec(
             start_s=fork_id.start_s,
@@ -73,6 +76,7 @@ def build_fork_request(
             first_index=fork_id.draw_index,
             count=fork_id.draw_index + 1,
             advisor_draw=fork_id.advisor_draw,
+            is_undelayed=fork_id.is_undelayed,
         )
         forks[index].append(item)
     return {index: tuple(items) for index, items in forks.items()}

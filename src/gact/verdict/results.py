@@ -51,6 +51,7 @@ class PairValues(Struct, frozen=True, omit_defaults=True):
     control: float
     draw_index: int | None = None  # of the forks
     is_censored: bool = False
+    is_undelayed: bool = False
 
 
 class HarmBound(Struct, frozen=True):
@@ -85,12 +86,18 @@ class _Comparison(Struct, frozen=True, kw_only=True):
     episode_s: tuple[int, int] | None = None  # the window of the episode that it belongs to
     has_faulty_leader: bool = False  # the stratum of the leader orders
     draw_index: int | None = None  # of the forks whose values these are; None: of the runs
+    is_undelayed: bool = False  # those forks met the faults at their scheduled times
 
     @property
     def fork_id(self) -> ForkId | None:
         if self.episode_s is None or self.draw_index is None:
             return None
-        return ForkId(self.episode_s[0], self.has_faulty_leader, self.draw_index)
+        return ForkId(
+            self.episode_s[0],
+            self.has_faulty_leader,
+            self.draw_index,
+            is_undelayed=self.is_undelayed,
+        )
 
 
 class ComparedStatistic(_Comparison, frozen=True, kw_only=True):

@@ -16,6 +16,7 @@ from gact.checks.results import RECOVERY_METRICS, Recovery
 from gact.checks.scanning.faults import list_outages
 from gact.evidence.forks import ForkId, get_fork_record
 from gact.faults.episodes import Episode, describe_entry, list_episodes
+from gact.faults.spans import list_spans
 from gact.spec.experiment import ExperimentSpec
 
 _MAX_LIVE_LEAD_TIMEOUT_FRACTION = 0.1  # by which a live transition may precede its scheduled time
@@ -29,7 +30,7 @@ class Peak(Struct, frozen=True, array_like=True):
 
 
 class EpisodeSample(Struct, frozen=True, kw_only=True):
-    """A mean over so short a window depends on where in it a stall falls, so it has none."""
+    """Only a span has a mean. That of a short window depends on where in it a stall falls."""
 
     window_s: tuple[int, int]
     fork_id: ForkId | None  # None: the run itself
@@ -38,18 +39,22 @@ class EpisodeSample(Struct, frozen=True, kw_only=True):
 
 
 def measure_episodes(source: CheckedRun | CheckedFork) -> list[EpisodeSample]:
-    """Return a sample of each episode of a run, or of the one episode of a fork."""
+    """Return a sample of each episode and span of a run, or of the one episode of a fork."""
     fork_id = source.id if isinstance(source, CheckedFork) else None
     episodes = [
         episode
         for episode in list_episodes(source.manifest.spec)
         if not episode.is_interior or (fork_id and fork_id.start_s == episode.start_s)
     ]
-    return list(_iterate_samples(source, fork_id, episodes)) if episodes else []
+    spans = list_spans(source.manifest.spec)
+    return list(_iterate_samples(source, fork_id, episodes, spans)) if episodes else []
 
 
 def _iterate_samples(
-    source: CheckedRun | CheckedFork, fork_id: ForkId | None, episodes: list[Episode]
+    source: CheckedRun | CheckedFork,
+    fork_id: ForkId | None,
+    episodes: list[Episode],
+    spans: list[Episode],
 ) -> Iterator[EpisodeSample]:
     manifest, latencies, lags = source.manifest, source.latencies, source.node_lags
     record = get_fork_record(manifest)
@@ -71,7 +76,7 @@ def _iterate_samples(
     is_stall = gaps_us > STALL_TIMEOUT_FRACTION * 1000 * manifest.spec.cluster.base_timeout_ms
     stall_seconds, stalls_us = edges_us[:-1][is_stall] // 1_000_000, gaps_us[is_stall]
     recoveries = _assign_recoveries(source, episodes, exact_delay_s)
-    for index, episode in enumerate(episodes):
+    for index, episode in enumerate(episodes + spans):
         if fork_id is not None and fork_id.start_s != episode.start_s:
             continue
         start_s = episode.start_s + delay_s
@@ -82,6 +87,11 @@ def _iterate_samples(
             peaks[metric] = Peak(column.item(second) / 1000, second)
         stall_us = stalls_us[(start_s <= stall_seconds) & (stall_seconds < end_s)].sum()
         peaks["stall_time_ms"] = Peak(stall_us.item() / 1000, peaks["max_commit_gap_ms"].start_s)
+        if index >= len(episodes):
+            is_inside = (1_000_000 * start_s <= sent_us) & (sent_us < 1_000_000 * end_s)
+            counts = latencies.outcomes.command_count * is_inside
+            mean_us = (latencies.finished_us - sent_us) @ counts / max(counts.sum(), 1)
+            peaks["latency_mean_ms"] = Peak(float(mean_us) / 1000, peaks["latency_p999_ms"].start_s)
         # Forks end at different times, so a lag counts only up to the end of the window.
         lags_us = lags.lags_us[start_s:end_s]
         lags_us = np.minimum(lags_us, 1_000_000 * (end_s - start_s - 1 - np.arange(len(lags_us))))

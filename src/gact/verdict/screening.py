@@ -16,7 +16,7 @@ from gact.spec.experiment import ExperimentSpec, Runtime
 from gact.spec.verdict import VerdictSpec
 from gact.verdict.advisor_draws import compare_advisor_draws
 from gact.verdict.bounds import compute_upper_bound
-from gact.verdict.comparison import Comparison, ForkCounts, ForkGroup, Pair, Trial
+from gact.verdict.comparison import Comparison, ForkCounts, ForkGroup, Pair, Trial, identify_group
 from gact.verdict.measurements import StatisticKey
 from gact.verdict.results import BOUND_ERROR_PROBABILITY, HarmBound
 
@@ -78,7 +78,7 @@ class Screening:
         self.episodes = sample_episodes(list_episodes(spec))
         self.can_fork = spec.simulator.forks != () and all(pair[0].can_fork for pair in pairs)
         self.run_count = count_required_runs(spec, thresholds, manifest.runtime, self.can_fork)
-        planned = {ForkGroup(0, x.start_s, x.has_faulty_leader): x.count for x in plan_forks(spec)}
+        planned = {identify_group(0, x): x.count for x in plan_forks(spec)}
         self.fork_counts = dict(planned)
         self._missing_draw_ids = list[ForkId]()
         self.suspect_id: ForkId | None = None  # its advisor's seed is that of the second pair
@@ -143,16 +143,16 @@ class Screening:
 
     def _tabulate_losses(
         self, comparison: Comparison
-    ) -> dict[tuple[int | None, bool], dict[tuple[int, int | None], bool]]:
+    ) -> dict[tuple[int | None, bool], dict[tuple[int, ForkId | None], bool]]:
         """Return, by episode start and stratum, whether each trial had any material loss."""
-        losses: dict[tuple[int | None, bool], dict[tuple[int, int | None], bool]]
+        losses: dict[tuple[int | None, bool], dict[tuple[int, ForkId | None], bool]]
         losses = defaultdict(lambda: defaultdict(bool))
         whole_indexes = {x.pair_index for x in comparison.trials[_WHOLE_RUN_KEY]}
         for trials in comparison.trials.values():
             for index, item, is_loss in filter(self.has_trial, trials):
                 if item.episode_s or index in whole_indexes:
                     start_s = item.episode_s[0] if item.episode_s else None
-                    losses[start_s, item.has_faulty_leader][index, item.draw_index] |= is_loss
+                    losses[start_s, item.has_faulty_leader][index, item.fork_id] |= is_loss
         return losses
 
 
@@ -163,8 +163,8 @@ def list_missing_forks(pairs: Sequence[Pair], fork_counts: ForkCounts) -> list[t
         for advised, control in pairs
     ]
     return [
-        (index, fork_id)
-        for (index, start_s, stratum), count in fork_counts.items()
-        for fork_id in (ForkId(start_s, stratum, draw_index) for draw_index in range(count))
-        if fork_id not in measured_ids[index]
+        (group.pair_index, fork_id)
+        for group, count in fork_counts.items()
+        for fork_id in map(group.build_fork_id, range(count))
+        if fork_id not in measured_ids[group.pair_index]
     ]

@@ -1,0 +1,109 @@
+"""Which trials decide a loss: forks, as long as they are faithful, and otherwise pairs."""
+
+from collections.abc import Iterator
+from functools import cache, partial
+from types import MappingProxyType
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from gact.verdict import confirmation
+from gact.verdict.comparison import Comparison, ForkCounts, ForkGroup
+from gact.verdict.confirmation import MIN_FORK_COUNT, MIN_PAIR_COUNT, DifferenceTest
+from gact.verdict.locations import are_forks_independent
+from gact.verdict.results import HARMFUL_RESULTS, PairValues
+
+_FORKS_PER_PAIR = 16  # in the limit of a difference
+_STEADY_FORK_COUNT = 4  # of a later pair, if nearly all forks of the selection's pair lose
+_STEADY_LOSS_FRACTION, _MIN_MEASURED_FRACTION = 0.75, 0.25
+_UNDELAYED_TRIAL_COUNT = 4  # of the selection's pair, including its runs
+
+
+class Plan(NamedTuple):
+    """One test of a difference. All of its tests must clear it, and any can confirm it."""
+
+    values: list[PairValues]
+    test: DifferenceTest
+    fork_counts: ForkCounts = MappingProxyType({})  # the totals for its next look
+    needs_pair: bool = True  # once it has those forks
+    can_forks_confirm: bool = False
+
+
+class Planner:
+    """`max_pair_count` limits the replicate pairs, and in proportion each difference's forks."""
+
+    def __init__(
+        self, comparison: Comparison, screened_counts: ForkCounts, max_pair_count: int
+    ) -> None:
+        self._comparison, self._screened_counts = comparison, screened_counts
+        self._max_pair_count = max_pair_count
+        self._are_forks_independent = cache(partial(are_forks_independent, comparison))
+
+    def iterate_episode_plans(self, pairs: Plan, group: ForkGroup) -> Iterator[Plan]:
+        """`pairs` is the test by pairs, with all trials. `group` has the selection."""
+        selection, delayed = pairs.test.selection, group._replace(is_undelayed=False)
+        values = [item for item in pairs.values if not item.is_undelayed or item == selection]
+        yield self._plan_forks(pairs._replace(values=values), delayed)
+        # A fork delays the faults, but not the clock or the rounds that an external advisor sees.
+        comparison = self._comparison
+        if comparison.spec.advisor.is_external and comparison.episodes[group.start_s].can_delay:
+            values = [x for x in pairs.values if x.draw_index is None or x.is_undelayed]
+            if 2 * confirmation.count_signs(values, pairs.test.metric)[0] > len(values):
+                undelayed = group._replace(is_undelayed=True)
+                yield self._plan_undelayed_trials(pairs._replace(values=values), undelayed)
+
+    def iterate_span_plans(self, pairs: Plan, group: ForkGroup) -> Iterator[Plan]:
+        """A span's fork is as long as a part of a run, so it is tested and limited as a pair is."""
+        runs = pairs._replace(values=[item for item in pairs.values if item.draw_index is None])
+        # Later runs that exist for another reason count too.
+        values = [x for x in pairs.values if x.index >= group.pair_index]
+        values = [replace(item, index=index) for index, item in enumerate(values)]
+        count = self._comparison.fork_counts.get(group, 0)
+        test = pairs.test._replace(selection=values[0], is_at_limit=count >= self._max_pair_count)
+        is_independent = self._are_forks_independent(group.pair_index, group.start_s)
+        if not is_independent and confirmation.decide_difference(values, test) in HARMFUL_RESULTS:
+            yield runs
+            return
+        next_count = min(count + MIN_PAIR_COUNT, self._max_pair_count)
+        yield Plan(values, test, {group: next_count}, False, is_independent)
+        if confirmation.decide_difference(runs.values, runs.test) in HARMFUL_RESULTS:
+            yield runs  # they keep the advisor's seed, and forks do not
+
+    def _plan_forks(self, pairs: Plan, group: ForkGroup) -> Plan:
+        """Add a look at the selection's pair. If its forks may share an accident, use pairs."""
+        values, test = pairs.values, pairs.test
+        own = confirmation.list_own_trials(values, test)
+        count = self._comparison.fork_counts.get(group, 0)
+        if count >= MIN_FORK_COUNT and len(own) < _MIN_MEASURED_FRACTION * count:
+            return pairs  # the time outlasts most forks
+        is_independent = self._are_forks_independent(group.pair_index, group.start_s)
+        extremes = confirmation.list_extreme_trials(own, test.metric, test.chance_values)
+        if not is_independent and (confirmation.do_forks_lose(values, test) or len(extremes) > 1):
+            loss_count = confirmation.count_signs(own, test.metric)[0]
+            is_steady = loss_count >= _STEADY_LOSS_FRACTION * count
+            count = _STEADY_FORK_COUNT if is_steady else MIN_FORK_COUNT
+            return pairs._replace(
+                fork_counts=dict.fromkeys(self._iterate_later_groups(group), count)
+            )
+        screened_count = self._screened_counts.get(group, 0) * bool(self._max_pair_count)
+        limit = max(_FORKS_PER_PAIR * self._max_pair_count, 2 * screened_count)
+        test = test._replace(uses_forks=True, is_at_limit=count >= limit)
+        next_count = next(x for x in confirmation.iterate_look_counts() if x > count)
+        return Plan(values, test, {group: min(next_count, limit)}, False, is_independent)
+
+    def _plan_undelayed_trials(self, pairs: Plan, group: ForkGroup) -> Plan:
+        """Such forks inherit their run's position in the views, so only pairs confirm a loss."""
+        count = _UNDELAYED_TRIAL_COUNT - (not group.has_faulty_leader)
+        if self._max_pair_count and self._comparison.fork_counts.get(group, 0) < count:
+            return Plan(pairs.values, pairs.test, {group: count}, needs_pair=False)
+        groups = self._iterate_later_groups(group) if group.has_faulty_leader else ()
+        return pairs._replace(fork_counts=dict.fromkeys(groups, 1))
+
+    def _iterate_later_groups(self, group: ForkGroup) -> Iterator[ForkGroup]:
+        """Yield the same forks of each later pair that is long enough."""
+        comparison = self._comparison
+        window_s = comparison.episodes[group.start_s].window_s
+        duration_s = comparison.durations.compute_episode_duration_s(window_s)
+        for index, (advised, _) in enumerate(comparison.pairs):
+            if index > group.pair_index and advised.manifest.spec.duration_s >= duration_s:
+                yield group._replace(pair_index=index)
