@@ -46,3 +46,46 @@ Rejected:
 
 Pairs keep their bound. A few losing pairs no longer block clearing if some control is as bad as each of them, which changed no column by more than 0.7 points. A
 stall in a disturbance is no outlier if a control has one as long in any disturbance.
+
+## Forks of a span instead of pairs
+
+A loss in the middle of a disturbance lay in no episode, so each of its trials repeated the run from time zero, and a whole-run maximum also to the end. A *span*
+covers two consecutive episodes and the time between them. It forks at the first one, which has a checkpoint. In the corpus, a trial of the gap in `selective-send`
+is 310 s instead of 1,040 s, and one of the node lag under packet loss 210 s instead of 1,800 s.
+
+Spans are never screened, because they would add a noisy maximum for each stretch. One is followed only if a loss of the run or of a phase would vanish if the arms
+were equal in it. Its forks are long, so the rule of pairs tests them: two can clear, four can confirm, and eight are the limit. Pairs remain for a loss that the forks
+may have inherited, for an outlier that no fork repeats, for totals that no span accounts for, and before the first episode and after the last.
+
+What is lost: a span's fork redraws the advisor's random numbers. A mild loss that a single draw caused is now cleared, as it is in an episode, where a pair with the
+same seed had repeated it. An outlier still gets that pair.
+
+The end of an outage of up to 30 base timeouts now belongs to the episode of its start, so no fork begins inside the stall.
+
+## Undelayed forks
+
+An external advisor's clock ignores a fork's delay, so its advice for a fixed time can miss the faults. The earlier remedy sent every loss of the run that most forks
+lacked to replicate pairs. In a noisy episode that is any chance loss of a learned advisor. It also missed a timed harm that needs a faulty leader, which the run
+rarely has.
+
+| Option | Why not |
+|---|---|
+| Stopping the advisor's clock, as for a script | Its rounds and counters still advance, and a model that divides by elapsed time could get a harm that no run has. |
+| No delay in the first fork, for every advisor | A placebo's trial becomes a coin flip, and scripts pay for it too. |
+
+An external advisor now screens one undelayed fork in the stratum of each start. A loss in the run or in that fork gets four undelayed trials in all. Only if most of
+them lose do pairs follow, because such forks share their run's position in the views. A chance loss with a probability of 0.25 passes that in 16% of the cases.
+
+## Doubtful verdicts, against plain pairs
+
+| Case | Verdict before | Plain pairs, as losses to gains | Finding |
+|---|---|---|---|
+| `good`, 4 nodes, a crash and a partition in 20 s | `harmed`, 34 to 0 in 176 forks of the stratum | Stall time 1 to 11 in 80, and no longer gap | **A false alarm** |
+| A timeout of 6 s from time zero, one of 31 nodes silent | `unharmed` | 0 to 0 in 40, under both schedules | Right. Without `leader-heartbeat`, 8 to 0 in 16, and `harmed` |
+| `good`, 31 nodes, a delay that follows the leader 120 times | `unharmed`, and `inconclusive` with 43 to 18 in 136 | Longest gap 16 to 9 in 60, mean latency 18 to 20 | No mean is material |
+
+The false alarm came from the stratum. It removed the faulty nodes from the other views of the baseline order, so that no second stall hid the first. Advised leaders
+still included them, so any leader advice could only lose. Only the screened fork omits them now, and the same case has 1 loss and 2 gains in 64 forks.
+
+In the third case the pairs agree with the forks. The longest gap is 7.5 s against 6.7 s, a log ratio of 0.075 with a standard error of 0.04, and the threshold is at
+0.27. The latencies are equal or lower. A surplus of about 15% is at the limit of what 128 forks can confirm, so it remains `unharmed` or `inconclusive`.

@@ -119,7 +119,7 @@ def test_faster_recovery_offsets_no_slower_one(summary, metric, index_field):
 def test_more_episodes_need_more_pairs(summary, monkeypatch, episode_count, pair_count):
     [episode] = list_episodes(summary.manifest.spec)
     episodes = [episode, *(episode._replace(window_s=(-x, 0)) for x in range(1, episode_count))]
-    monkeypatch.setattr("gact.verdict.comparison.list_episodes", lambda _: episodes)
+    monkeypatch.setattr("gact.verdict.differences.list_episodes", lambda _: episodes)
     pairs = [build_pair(summary, "drain_ms", [SLOWER_MS, FASTER_MS])] * 9
     assessment = assess_pairs(pairs)
     assert (assessment.results["recovery"].status, assessment.pair_count) == ("harmed", pair_count)
