@@ -28,6 +28,12 @@ of `test_advised_withholders_do_not_eclipse_a_node` in the run's last 66 s. The 
 Under CUBIC the lagging node has its blocks after 5 s, but commits still halt for 33 to 80 s. A round with 1 MB can take
 17 s there, so the case is outside the capacity condition. That test is in `tests/known_issues`.
 
+**Under CUBIC.** Withholding was not the cause. A cold megabyte needs seven flights, 8.4 s with its vote, and the longest timeout is 6 s.
+Each leader proposed the same request again, and each node fetched it again, until eight failed views forced an empty block. Now a node
+takes the requests from a failed view's block with the same payload digest, and the leader follows such a block with an empty one, which
+commits it. Over seeds 5 to 14 the longest halt fell from 32-86 s (median 47) to 23-44 s (median 32). The two changes were not
+measured apart. The rest is views of 7 s each: a faulty leader's, the restarted node's abstention, and one or two for the first transfer.
+
 **Cost.** During a download, proposals of committed rounds are verified too. A withheld block still costs several round trips.
 By reading, a faulty node that repeats large signed proposals can still raise the wait on a slow link to the time of 16 MiB. Not measured live.
 

@@ -104,6 +104,13 @@ def test_withheld_blocks_halt_commits_for_under_30_s_on_a_long_round_trip(seed, 
     assert measure_max_commit_gap_s(spec, tmp_path) < 30
 
 
+@pytest.mark.parametrize("seed", [8, 13])
+def test_request_that_outlasts_the_timeout_commits_once_it_is_proposed_again(seed, tmp_path):
+    """Under CUBIC its first transfer takes 8 s. Eight failed views, 80 s, force an empty block."""
+    spec = load_case("withholder-long-round-trip", seed=seed)
+    assert measure_max_commit_gap_s(spec, tmp_path) < 45
+
+
 def test_region_that_loses_packets_follows_by_its_late_pieces(tmp_path):
     times_s = record_commit_times(load_case("lossy-region"), tmp_path)
     assert compute_max_lag_s(times_s, range(150), 0, 50) < 15

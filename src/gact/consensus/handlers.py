@@ -88,6 +88,8 @@ def _handle_header(replica: Replica, header: Header) -> None:
         entry = replica.shared.verifier.check_header(header)
         if entry is not None and _adopt_header(replica, header, entry):
             dissemination.expect_payload(replica, header)
+            if (proposal := dissemination.find_held_payload(replica, header)) is not None:
+                _handle_proposal(replica, proposal, is_decoded=True)
     else:
         pacemaker.resend_vote(replica, header)
 

@@ -11,6 +11,7 @@ from gact.core.local_parameters import BATCH_LIMIT, WINDOW_BYTES, load_nominee
 from gact.replication.blocks import Block, extend_recent_leaders, may_carry_payload
 from gact.replication.mempool.requests import load_mempool
 from gact.replication.messages.blocks import CommittingHeader, Header, Proposal, QuorumCertificate
+from gact.replication.payloads.piece_sender import count_uncommitted_views
 from gact.replication.replica import Replica
 from gact.replication.result_limit import limit_results
 from gact.state import snapshots
@@ -28,8 +29,9 @@ def build_unsigned_proposal(
     # The parent's digest varies the first session without a period that leaders could share.
     rotation = int.from_bytes(parent.digest[:2], "little")
     requests, is_full, validator = NO_REQUESTS, False, replica.shared.validator
-    if may_carry_payload(replica.config, parent.header, entry.round, execution):
-        max_bytes = min(read_exact(environment[WINDOW_BYTES]), replica.config.max_block_bytes)
+    max_bytes = min(read_exact(environment[WINDOW_BYTES]), replica.config.max_block_bytes)
+    may_carry = may_carry_payload(replica.config, parent.header, entry.round, execution)
+    if may_carry and not _needs_empty_child(replica, parent, max_bytes):
         limit_batch = partial(limit_results, replica.config, replica.tree, parent)
         limits = read_exact(environment[BATCH_LIMIT]), max_bytes
         requests, is_full = load_mempool(environment).select_batch(
@@ -55,6 +57,16 @@ def build_unsigned_proposal(
     if commit_qc is not None:
         header = CommittingHeader(**asdict(header), commit_qc=commit_qc)
     return Proposal(header, validator.content.export_requests(requests))
+
+
+def _needs_empty_child(replica: Replica, parent: Block, max_bytes: int) -> bool:
+    """After failed views, a second request above the window would keep the first uncommitted."""
+    return (
+        parent.header.payload_bytes > max_bytes
+        and parent.header.entry_tc is not None
+        and parent.round + 1 == replica.entry.round
+        and count_uncommitted_views(replica) > 0
+    )
 
 
 def _select_nominee(replica: Replica) -> int:

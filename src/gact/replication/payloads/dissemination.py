@@ -87,6 +87,17 @@ def expect_payload(replica: Replica, header: Header) -> None:
     environment[FETCH_TIMER] = environment.now_us + has_relay * delay_us
 
 
+def find_held_payload(replica: Replica, header: Header) -> Proposal | None:
+    """Return the proposal of `header` if a block of a failed view has the same requests.
+
+    A request that needs longer than any timeout to arrive can thus be certified in a later view.
+    """
+    for block in replica.tree.blocks if header.payload_bytes else ():
+        if block.header.payload_digest == header.payload_digest:
+            return Proposal(header, block.proposal.requests)
+    return None
+
+
 def record_undecodable(replica: Replica, header: Header) -> None:
     """The leader has signed pieces that are not of its payload, so fetch a whole copy at once."""
     if replica.awaited_header == header:
