@@ -32,17 +32,23 @@ set = { duration_s = 1000, "advisor.kind" = "python", "advisor.target" = "model.
 def test_pilots_give_the_machine_speed_and_an_advisors_setup_and_calls(tmp_path, monkeypatch):
     def measure_runs(specs, worker_count):
         return [
-            3 * SIM_CPU_S.compute_cost(count_quantities(spec))
-            + spec.advisor.is_external * (7 + 0.5 * spec.duration_s)
+            pilots._Costs(
+                wall_s=3 * SIM_CPU_S.compute_cost(count_quantities(spec))
+                + spec.advisor.is_external * (7 + 0.5 * spec.duration_s),
+                size_bytes=spec.advisor.is_external * 4000 * spec.duration_s,
+            )
             for spec in specs
         ]
 
     monkeypatch.setattr(pilots, "_measure_runs", measure_runs)
     write_model(tmp_path)
     jobs = build_jobs(gact.load_campaign(write_campaign(tmp_path, CAMPAIGN)))
+    corrected_jobs = pilots.correct_estimates(jobs, 2)
+    added_bytes = corrected_jobs[1].estimate.retained_bytes - jobs[1].estimate.retained_bytes
+    assert added_bytes == pytest.approx(4000 * 1000)
     extra_s = {
         job.id.rpartition(".")[2]: corrected.estimate.wall_s - 3 * job.estimate.wall_s
-        for job, corrected in zip(jobs, pilots.correct_estimates(jobs, 2), strict=True)
+        for job, corrected in zip(jobs, corrected_jobs, strict=True)
     }
     assert extra_s == pytest.approx({"control": 0, "advised": 507, "replay": 0, "verdict": 0})
 

@@ -61,6 +61,8 @@ def test_time_left_falls_with_each_requested_pair(tmp_path):
 def test_full_guard_makes_no_pair_certain(tmp_path):
     jobs = build_jobs(load_plan(tmp_path, "full", forks=""))
     assert add_expected_replicates(jobs) == jobs
+    added = [job for job in add_expected_replicates(jobs, True) if job.kind == "trials"]
+    assert sum(job.estimate.retained_bytes for job in added) > 100_000
 
 
 def test_dry_run_counts_the_replicates_and_the_copy(tmp_path):

@@ -171,7 +171,8 @@ def _print_estimates(
     ray_address: str | None,
 ) -> None:
     directory, listed_count = (output_directory or Path()).absolute(), len(jobs)
-    jobs = add_expected_replicates(jobs)
+    jobs = add_expected_replicates(jobs, includes_trials=True)
+    replicate_count = sum(job.kind != "trials" for job in jobs) - listed_count
     with closing(create_backend(plan.code_digest, directory, ray_address)) as backend:
         hosts = backend.list_hosts()
     capacity = sum_capacities(hosts)
@@ -183,7 +184,7 @@ def _print_estimates(
     experiment_count = sum(job.kind == "verdict" for job in jobs)
     control_count = sum(job.directory == job.control_directory for job in jobs)
     replay_count = sum(job.kind == "replay" for job in jobs)
-    core_hours = sum(estimate.wall_s * estimate.core_count for estimate in estimates) / 3600
+    core_hours = sum(x.wall_s * x.core_count * x.core_fraction for x in estimates) / 3600
     specs = [item.spec for item in plan.experiments if item.spec]
     urls = {url for spec in specs for url in spec.list_data_urls()}
     copied_bytes = measure_copied_bytes(plan, output_directory)
@@ -194,7 +195,7 @@ def _print_estimates(
     temporary_bytes = max((estimate.temporary_bytes for estimate in estimates), default=0)
     print(
         f"\nTo run: {experiment_count} experiments, {control_count} controls, "
-        f"{replay_count} replays, about {len(jobs) - listed_count} replicate runs\n"
+        f"{replay_count} replays, about {replicate_count} replicate runs\n"
         f"Estimated time: {format_duration(wall_s)} "
         f"({core_hours:.2f} core-hours; {capacity.core_count} cores available)\n"
         f"Estimated memory: up to {format_bytes(memory_bytes)} per job "
@@ -204,7 +205,7 @@ def _print_estimates(
         f"({format_bytes(measure_free_bytes(directory))} free)"
     )
     if control_count:
-        print("Not included: further replicates, which run only if a result calls for them")
+        print("Included: the trials that differences need on average; one experiment may need more")
     if any(estimate.core_count > capacity.core_count for estimate in estimates):
         print("Warning: a live run may need more cores than are available, and be inconclusive")
     if any(estimate.memory_bytes > capacity.memory_bytes for estimate in estimates):

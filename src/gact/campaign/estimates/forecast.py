@@ -7,7 +7,7 @@ from math import inf
 
 from msgspec.structs import replace
 
-from gact.campaign.estimates.replicates import list_expected_replicates
+from gact.campaign.estimates.replicates import list_expected_replicates, list_expected_trials
 from gact.campaign.jobs import Job
 from gact.campaign.scheduling.hosts import Attempt, HostState, sum_capacities
 from gact.campaign.scheduling.scheduler import Scheduler
@@ -89,12 +89,14 @@ class Forecast:
         return max(work_s, chain_s)
 
     def _find_expected_runs(self) -> dict[str, Job]:
-        """Return the unfinished runs that verdicts will probably request, by id."""
+        """Return the unfinished jobs that verdicts will probably request, by id."""
         graph, runs = self._scheduler.graph, dict[str, Job]()
         for job in graph.unfinished.values():
             if job.kind == "verdict":
-                if (key := (job.id, job.pair_request)) not in self._expected_runs:
+                key = job.id, (job.pair_request, bool(job.trial_requests))
+                if key not in self._expected_runs:
                     self._expected_runs[key] = list_expected_replicates(job)
+                    self._expected_runs[key] += list_expected_trials(job)
                 runs |= {run.id: run for run in self._expected_runs[key]}
         return {run_id: run for run_id, run in runs.items() if run_id not in graph.finished_ids}
 

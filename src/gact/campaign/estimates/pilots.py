@@ -7,25 +7,25 @@ run at once as in the campaign, because cores that share a processor slow each o
 from collections import defaultdict
 from collections.abc import Sequence
 from contextlib import closing
-from itertools import islice
-from math import inf
+from itertools import count, islice
+from math import ceil, inf
 from pathlib import Path
 from statistics import median
 from tempfile import TemporaryDirectory
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
 
 from gact.campaign.backends.backend import LocalBackend
 from gact.campaign.estimates.costs import SIM_CPU_S, count_quantities
-from gact.campaign.estimates.resources import add_expected_trials, estimate_run
+from gact.campaign.estimates.resources import estimate_run
 from gact.campaign.jobs import Job
 from gact.campaign.progress import CampaignProgress
 from gact.campaign.scheduling.scheduler import Scheduler
 from gact.campaign.scheduling.supervisor import CampaignObserver, Supervisor
 from gact.evidence.manifest import get_versions, read_manifest
-from gact.experiment.advisor_trials import build_trial_key
+from gact.experiment.advisor_trials import TrialKey, build_trial_key
 from gact.experiment.worker import SIMULATION_FRACTION
 from gact.spec.advisor import AdvisorSpec
 from gact.spec.experiment import ExperimentSpec, build_control_spec
@@ -46,28 +46,42 @@ class _ProgressObserver(CampaignObserver):
         self.fractions |= progress.running
 
 
-def correct_estimates(jobs: Sequence[Job], worker_count: int) -> list[Job]:
-    """Scale each sim job as the pilots of its scenario suggest, and add its advisor's time.
+class _Costs(NamedTuple):
+    wall_s: float = 0
+    cpu_s: float = 0  # without that of a shared replica
+    size_bytes: float = 0
 
-    A verdict job also gets the costs of the trials that it is expected to request.
-    """
+
+class _AdvisorCosts(NamedTuple):
+    """What an external advisor adds to a run with a built-in one."""
+
+    setup_s: float = 0
+    time_ratio: float = 0  # per simulated second, as is the next
+    bytes_per_s: float = 0
+
+
+def correct_estimates(jobs: Sequence[Job], worker_count: int) -> list[Job]:
+    """Scale each sim job as the pilots of its scenario suggest, and add its advisor's costs."""
     runs = [job for job in jobs if job.kind == "run" and job.runtime == "sim"]
     ratios = _measure_ratios(runs, worker_count)
     slowdown = median([x for items in ratios.values() for x in items.values()] or [1.0])
-    # The estimate of a run with a shared replica has the time of its batches.
-    external_runs = [
-        job for job in runs if job.spec.advisor.is_external and not job.estimate.shared_memory_bytes
-    ]
-    advisor_times_s = _estimate_advisor_times_s(external_runs, worker_count)
+    advisors = _measure_advisors([x for x in runs if x.spec.advisor.is_external], worker_count)
 
     def correct_job(job: Job) -> Job:
         points = ratios.get(_identify_scenario(job.spec)) or {0: slowdown}
         ratio = float(np.interp(job.spec.cluster.node_count, list(points), list(points.values())))
-        estimate = job.estimate
-        if job.kind == "verdict" and job.control_directory is not None:
-            estimate = add_expected_trials(estimate, job.spec)
-        wall_s = estimate.wall_s * ratio + advisor_times_s.get(job.id, 0)
-        return replace(job, estimate=replace(estimate, wall_s=wall_s))
+        advisor, estimate = advisors.get(build_trial_key(job.spec), _AdvisorCosts()), job.estimate
+        waiting_s = estimate.wall_s * (1 - estimate.core_fraction)
+        busy_s = (estimate.wall_s - waiting_s) * ratio + estimate.simulated_s * advisor.time_ratio
+        busy_s += job.calls_advisor * advisor.setup_s
+        estimate = replace(
+            estimate,
+            wall_s=busy_s + waiting_s,
+            core_fraction=busy_s / (busy_s + waiting_s),
+            retained_bytes=estimate.retained_bytes
+            + ceil(estimate.simulated_s * advisor.bytes_per_s),
+        )
+        return replace(job, estimate=estimate)
 
     return [correct_job(job) if job.runtime == "sim" else job for job in jobs]
 
@@ -84,10 +98,10 @@ def _measure_ratios(runs: Sequence[Job], worker_count: int) -> dict[str, dict[in
         for spec in (select(specs, key=lambda x: x.cluster.node_count) for select in (min, max))
     }
     ratios = defaultdict[str, dict[int, float]](dict)
-    times_s = _measure_runs(list(pilots.values()), worker_count)
-    for ((key, node_count), pilot), wall_s in zip(pilots.items(), times_s, strict=True):
-        if wall_s is not None:
-            ratios[key][node_count] = wall_s / _estimate_sim_s(pilot)
+    results = _measure_runs(list(pilots.values()), worker_count)
+    for ((key, node_count), pilot), costs in zip(pilots.items(), results, strict=True):
+        if costs.wall_s:
+            ratios[key][node_count] = costs.wall_s / _estimate_sim_s(pilot)
     return ratios
 
 
@@ -96,29 +110,29 @@ def _identify_scenario(spec: ExperimentSpec) -> str:
     return repr((cluster, spec.network, spec.load, spec.faults, spec.byzantine))
 
 
-def _estimate_advisor_times_s(jobs: Sequence[Job], worker_count: int) -> dict[str, float]:
-    """A pilot of one round gives the advisor's setup time, and a longer one that of its calls."""
-    keys = {job.id: build_trial_key(job.spec) for job in jobs}
-    specs = {keys[job.id]: job.spec for job in sorted(jobs, key=lambda job: job.spec.duration_s)}
-    pilots = {
-        (key, round_count): _shorten_run(spec, round_count)
-        for key, spec in specs.items()
-        for round_count in (1, _ROUND_COUNT)
-    }
-    builtins = [replace(pilot, advisor=AdvisorSpec(kind="good")) for pilot in pilots.values()]
-    times_s = _measure_runs([*pilots.values(), *builtins], worker_count)
-    excess_s = {
-        key: max(0, (wall_s or 0) - (builtin_s or 0))
-        for key, wall_s, builtin_s in zip(pilots, times_s, times_s[len(pilots) :], strict=False)
-    }
-
-    def estimate_advisor_s(job: Job) -> float:
-        short, long = (keys[job.id], 1), (keys[job.id], _ROUND_COUNT)
-        span_s = pilots[long].duration_s - pilots[short].duration_s
-        slope = max(0, excess_s[long] - excess_s[short]) / span_s if span_s else 0
-        return excess_s[short] + slope * (job.spec.duration_s - pilots[short].duration_s)
-
-    return {job.id: estimate_advisor_s(job) for job in jobs}
+def _measure_advisors(jobs: Sequence[Job], worker_count: int) -> dict[TrialKey, _AdvisorCosts]:
+    """A pilot of one round gives an advisor's setup time, and a longer one its calls' costs."""
+    ascending = sorted(jobs, key=lambda job: job.spec.duration_s)
+    longest_jobs = {build_trial_key(job.spec): job for job in ascending}
+    pilots = [_shorten_run(job.spec, x) for job in longest_jobs.values() for x in (1, _ROUND_COUNT)]
+    builtins = [replace(pilot, advisor=AdvisorSpec(kind="good")) for pilot in pilots]
+    distinct = list({repr(pilot): pilot for pilot in (*pilots, *builtins)}.values())
+    results = dict(zip(map(repr, distinct), _measure_runs(distinct, worker_count), strict=True))
+    excesses = [
+        np.subtract(results[repr(pilot)], results[repr(builtin)]).clip(0)
+        for pilot, builtin in zip(pilots, builtins, strict=True)
+    ]
+    advisors = {}
+    for index, (key, job) in zip(count(0, 2), longest_jobs.items()):
+        short, long = excesses[index : index + 2]
+        span_s = pilots[index + 1].duration_s - pilots[index].duration_s
+        rates = _Costs(*((long - short).clip(0) / (span_s or inf)).tolist())
+        if job.estimate.shared_memory_bytes:  # the estimate has the time of its batches
+            advisors[key] = _AdvisorCosts(0, rates.cpu_s, rates.size_bytes)
+        else:
+            setup_s = max(0, _Costs(*short).wall_s - rates.wall_s * pilots[index].duration_s)
+            advisors[key] = _AdvisorCosts(setup_s, rates.wall_s, rates.size_bytes)
+    return advisors
 
 
 def _shorten_run(spec: ExperimentSpec, round_count: int) -> ExperimentSpec:
@@ -164,8 +178,8 @@ def _estimate_sim_s(spec: ExperimentSpec) -> float:
     return SIM_CPU_S.compute_cost(count_quantities(spec))
 
 
-def _measure_runs(specs: Sequence[ExperimentSpec], worker_count: int) -> list[float | None]:
-    """Return each simulation's wall time: extrapolated after a timeout, or None if it failed."""
+def _measure_runs(specs: Sequence[ExperimentSpec], worker_count: int) -> list[_Costs]:
+    """A simulation's time is extrapolated after a timeout, and is 0 if it failed."""
     jobs = [
         Job(
             id=str(index),
@@ -184,10 +198,12 @@ def _measure_runs(specs: Sequence[ExperimentSpec], worker_count: int) -> list[fl
         with closing(LocalBackend(Path(name), get_versions().code_digest)) as backend:
             Supervisor(scheduler, backend, Path(name), observer).run_jobs()
 
-        def read_wall_s(job: Job) -> float | None:
-            if job.id not in scheduler.graph.failures:
-                return read_manifest(Path(name, job.directory)).wall_s
-            fraction = observer.fractions.get(job.id)
-            return job.timeout_s * SIMULATION_FRACTION / fraction if fraction else None
+        def read_costs(job: Job) -> _Costs:
+            if job.id in scheduler.graph.failures:
+                fraction = observer.fractions.get(job.id) or inf
+                return _Costs(job.timeout_s * SIMULATION_FRACTION / fraction)
+            manifest = read_manifest(directory := Path(name, job.directory))
+            size_bytes = sum(path.stat().st_size for path in directory.rglob("*") if path.is_file())
+            return _Costs(manifest.wall_s, manifest.cpu_s, size_bytes)
 
-        return list(map(read_wall_s, jobs))
+        return list(map(read_costs, jobs))

@@ -9,7 +9,8 @@ from msgspec.structs import replace
 from gact.campaign.estimates import costs
 from gact.campaign.estimates.spill import estimate_spill
 from gact.evidence.forks import ForkId
-from gact.faults.episodes import estimate_fork_duration_s
+from gact.experiment.trial_batches import sum_fork_durations_s
+from gact.faults.episodes import estimate_fork_duration_s, plan_forks
 from gact.faults.fork_times import index_episodes
 from gact.spec.experiment import ExperimentSpec, Runtime
 from gact.system import count_available_cores, measure_available_memory_bytes
@@ -17,10 +18,10 @@ from gact.system import count_available_cores, measure_available_memory_bytes
 _MEGABYTE = 1_000_000
 _COPY_BYTES_PER_S = 200 * _MEGABYTE  # hashed, written and synced
 _RESTORATION_S = 0.5  # of a checkpoint, with the start of the process
-# journal/checkpoints.md has these: a fork's cost per simulated second, over its run's; and an
-# experiment's later trials in both arms, over the forks of its advised run.
-_FORK_COST_RATIO, _LATER_TRIAL_RATIO = 1.6, 1.0
-_CHECKPOINT_BYTES_PER_S = 300_000  # of forked time
+# journal/trial-cost.md has these. First, a fork's cost per simulated second, over its run's.
+_FORK_COST_RATIO = 1.5
+_FORK_BYTES, _FORK_NODE_BYTES = 65_000, 110  # besides those that grow with its time
+_CHECKPOINT_BYTES_PER_S = 150_000  # of forked time
 _HANDOFF_S = 0.004  # in which a call waits for the model server, and its core is idle
 _MEMORY_HEADROOM = 1.15
 _DATA_COPY_COUNT = 1.75  # of embedded data in a run: its manifest, and its compressed summary
@@ -51,6 +52,7 @@ class Estimate(Struct, frozen=True, kw_only=True):
     shared_memory_bytes: int = 0  # of the replicas, which count once per host
     retained_bytes: int = 1_000
     temporary_bytes: int = 0
+    simulated_s: float = 0  # in which it calls its advisor
 
 
 def measure_local_capacity() -> Capacity:
@@ -84,7 +86,7 @@ def _add_advisor(
     advisor = spec.advisor
     if advisor.max_batch_size is None or advisor.is_timed(runtime):
         return replace(estimate, memory_bytes=estimate.memory_bytes + advisor_costs.memory_bytes)
-    round_count = spec.duration_s * 1000 / max(1, spec.cluster.min_round_interval_ms)
+    round_count = estimate.simulated_s * 1000 / max(1, spec.cluster.min_round_interval_ms)
     waiting_s = round_count * advisor_costs.batch_s
     wall_s = estimate.wall_s + waiting_s + round_count * _HANDOFF_S
     return replace(
@@ -109,7 +111,9 @@ def _estimate_nodes(spec: ExperimentSpec, runtime: Runtime) -> Estimate:
             memory_bytes=ceil(_MEMORY_HEADROOM * memory_bytes),
             retained_bytes=ceil(
                 costs.SIM_RETAINED_BYTES.compute_cost(quantities) * (1 + fork_share)
+                + _estimate_fork_bytes(spec) * sum(item.count for item in plan_forks(spec))
             ),
+            simulated_s=spec.duration_s + forked_s,
             temporary_bytes=ceil(spill.file_bytes + checkpoint_bytes),
         )
     cpu_s, state_bytes = costs.LIVE_CPU_S.compute_cost(quantities), ceil(quantities.state_bytes)
@@ -128,26 +132,20 @@ def estimate_trials(
     """Scale a run's costs to the time that the job simulates, from a checkpoint at `start_us`."""
     spec = replace(spec, simulator=replace(spec.simulator, forks=()))
     run, episodes = estimate_run(spec, "sim", advisor_costs), index_episodes(spec)
-    forked = [(episodes[item.start_s], item.has_faulty_leader) for item in fork_ids]
-    forked_s = sum(episode.get_end_s(flag) - episode.fork_time_s for episode, flag in forked)
-    prefix_s = max(episode.fork_time_s for episode, _ in forked) - start_us / 1e6
+    forked_s = sum_fork_durations_s(spec, fork_ids)
+    prefix_s = max(episodes[item.start_s].fork_time_s for item in fork_ids) - start_us / 1e6
     return replace(
         run,
         wall_s=_RESTORATION_S
         + run.wall_s * (_FORK_COST_RATIO * forked_s + prefix_s) / spec.duration_s,
-        retained_bytes=ceil(run.retained_bytes * forked_s / spec.duration_s),
+        retained_bytes=ceil(run.retained_bytes * forked_s / spec.duration_s)
+        + _estimate_fork_bytes(spec) * len(fork_ids),
+        simulated_s=forked_s,
     )
 
 
-def add_expected_trials(estimate: Estimate, spec: ExperimentSpec) -> Estimate:
-    run = estimate_run(spec, "sim")
-    unforked = estimate_run(replace(spec, simulator=replace(spec.simulator, forks=())), "sim")
-    added_bytes = ceil(_LATER_TRIAL_RATIO * (run.retained_bytes - unforked.retained_bytes))
-    return replace(
-        estimate,
-        wall_s=estimate.wall_s + _LATER_TRIAL_RATIO * (run.wall_s - unforked.wall_s),
-        retained_bytes=estimate.retained_bytes + added_bytes,
-    )
+def _estimate_fork_bytes(spec: ExperimentSpec) -> int:
+    return _FORK_BYTES + _FORK_NODE_BYTES * spec.cluster.node_count
 
 
 def estimate_replay(spec: ExperimentSpec, runtime: Runtime) -> Estimate:
