@@ -1,10 +1,12 @@
+import json
 from contextlib import closing
+from random import Random
 
 import pytest
 import zstandard
 from blake3 import blake3
 
-from gact.advisors.answers import Answer, AnswerWriter, read_answers
+from gact.advisors.answers import ANSWERS_FILE, Answer, AnswerWriter, read_answers
 from gact.errors import InputError
 from tests.advisors.builders import GuardGroup
 
@@ -46,3 +48,21 @@ def test_repeated_lines_are_read_back_in_order(tmp_path):
         for answer in answers:
             writer.append_answer(answer)
     assert list(read_answers(tmp_path)) == answers
+
+
+def test_long_lines_are_restored_and_small_changes_take_little_space(tmp_path):
+    random, answers = Random(1), []
+    values = [random.randrange(10**6) for _ in range(1000)]
+    for index in range(100):
+        values = [value + random.randrange(2) for value in values]
+        answers.append(Answer(index, index, 0, [json.dumps(values).encode()]))
+    parts = b"0", b"007", b"9" * 40, b"-", b"1", b"\xff", b"1.50e3", b" "
+    lines = [b"".join(random.choices(parts, k=300)) for _ in range(12)]
+    answers.append(Answer(100, 100, 0, [*lines, lines[-1], b"x" * 2000, lines[0], b"1"]))
+    (tmp_path / "advisor").mkdir()
+    writer = AnswerWriter(tmp_path)
+    for answer in answers:
+        writer.append_answer(answer)
+    writer.close()
+    assert list(read_answers(tmp_path)) == answers
+    assert (tmp_path / "advisor" / ANSWERS_FILE).stat().st_size < 40_000

@@ -3,6 +3,7 @@
 It is Zstandard frames, and then a skippable frame with the BLAKE3 digest of the compressed bytes.
 The frames hold a header line, and MessagePack records, each after its length. A record has equal
 consecutive lines once, with their count, and a long line in the compact form that the nodes got.
+The numbers of a long line are stored apart, as differences from those of an earlier one.
 An answer beyond the limits of `LineBudget` is stored as consecutive parts.
 
 Before version 5 the records are JSON lines. Version 1 has no digest, so it must end with its one
@@ -19,6 +20,7 @@ import msgspec
 import zstandard
 from blake3 import blake3
 
+from gact.advisors.number_deltas import DeltaCoder
 from gact.errors import InputError, VersionError
 from gact.evidence.advisor_status import ADVISOR_DIRECTORY
 from gact.evidence.layout import ADVISED_DIRECTORY
@@ -31,6 +33,7 @@ _TRAILER_PREFIX = struct.pack("<II", 0x184D2A50, blake3.digest_size)
 _TRAILER_BYTES = len(_TRAILER_PREFIX) + blake3.digest_size
 _BATCH_LINE_COUNT = 128
 _LENGTH_BYTES = 4
+_MIN_CODED_LINE_BYTES = 1024
 _FRAME_BYTES = 1 << 20
 
 
@@ -54,6 +57,7 @@ class _StoredAnswer(msgspec.Struct, array_like=True):
     is_partial: bool = False
     outside_indexes: list[int] = []
     late_call_ids: dict[int, int] = {}
+    deltas: dict[int, bytes] = {}  # by index in `lines`, which then has the line's template
 
 
 def count_repeats(lines: Iterable[bytes]) -> list[tuple[bytes, int]]:
@@ -61,8 +65,12 @@ def count_repeats(lines: Iterable[bytes]) -> list[tuple[bytes, int]]:
     return [(line, len(list(copies))) for line, copies in groupby(lines)]
 
 
-def _encode_answer(answer: Answer) -> bytes:
+def _encode_answer(answer: Answer, coder: DeltaCoder) -> bytes:
     lines = [run if run[1] > 1 else run[0] for run in count_repeats(answer.lines)]
+    deltas = {}
+    for index, line in enumerate(lines):
+        if isinstance(line, bytes) and len(line) >= _MIN_CODED_LINE_BYTES:
+            lines[index], deltas[index] = coder.encode_line(line)
     record = msgspec.msgpack.encode(
         _StoredAnswer(
             answer.time_us,
@@ -73,6 +81,7 @@ def _encode_answer(answer: Answer) -> bytes:
             answer.is_partial,
             answer.outside_indexes,
             answer.late_call_ids,
+            deltas,
         )
     )
     return len(record).to_bytes(_LENGTH_BYTES, "little") + record
@@ -86,9 +95,12 @@ def _read_records(stream: io.BufferedReader, header: bytes) -> Iterator[_StoredA
         yield msgspec.msgpack.decode(record, type=_StoredAnswer)
 
 
-def _expand_answer(stored: _StoredAnswer) -> Answer:
+def _expand_answer(stored: _StoredAnswer, coder: DeltaCoder) -> Answer:
     lines: list[bytes] = []
-    for run in stored.lines:
+    for index, run in enumerate(stored.lines):
+        if isinstance(run, bytes) and index in stored.deltas:
+            lines.append(coder.decode_line(run, stored.deltas[index]))
+            continue
         lines += [run] if isinstance(run, bytes) else [run[0]] * run[1]
     return Answer(
         stored.time_us,
@@ -109,6 +121,7 @@ class AnswerWriter:
         self._path = run_directory / ADVISOR_DIRECTORY / ANSWERS_FILE
         self._path.write_bytes(b"")
         self._hasher = blake3()
+        self._coder = DeltaCoder()
         self._pending: list[Answer] = []
         self._pending_line_count = 0
         self._encoded = bytearray(_HEADER)
@@ -128,7 +141,7 @@ class AnswerWriter:
         self._append_bytes(_TRAILER_PREFIX + self._hasher.digest())
 
     def _encode_pending(self) -> None:
-        self._encoded += b"".join(map(_encode_answer, self._pending))
+        self._encoded += b"".join(_encode_answer(item, self._coder) for item in self._pending)
         self._pending, self._pending_line_count = [], 0
 
     def _write_frame(self) -> None:
@@ -162,7 +175,8 @@ def read_answers(run_directory: Path) -> Iterator[Answer]:
                 raise VersionError(f"{path}: the header is {header[:40]!r}; expected {_HEADER!r}")
             if not has_digest and header != _VERSION_1_HEADER:
                 raise ValueError("the checksum is missing")
-            yield from map(_expand_answer, _read_records(stream, header))
+            coder = DeltaCoder()
+            yield from (_expand_answer(item, coder) for item in _read_records(stream, header))
     except (OSError, ValueError, zstandard.ZstdError) as error:
         raise InputError(f"{path}: cannot read the recorded hints: {error}") from error
 

@@ -16,7 +16,7 @@ from gact.advisors.calls.report_layout import (
     REPORT_WIDTH,
     TIMEOUT_REPORT,
 )
-from gact.arrays import IntArray
+from gact.arrays import ByteArray, IntArray
 
 Queues = NDArray[np.int32]
 
@@ -159,3 +159,38 @@ def parse_integers(
         elif code > _SPACE and code not in (_COMMA, _CLOSING):
             return 0
     return count
+
+
+def split_numbers(text: bytes, size_bytes: int, template: ByteArray, values: IntArray) -> int:
+    """Replace each number in `text` by a zero, and return the length of that `template`.
+
+    A number is a zero, or up to 18 digits without a leading one, so any text can be restored.
+    """
+    length = count = digit_count = 0
+    for index in range(size_bytes):
+        code = text[index]
+        if not _ZERO <= code <= _ZERO + 9:
+            template[length], length, digit_count = code, length + 1, 0
+        elif 0 < digit_count < _MAX_DIGIT_COUNT and values[count - 1]:
+            values[count - 1], digit_count = 10 * values[count - 1] + code - _ZERO, digit_count + 1
+        else:
+            template[length], values[count] = _ZERO, code - _ZERO
+            length, count, digit_count = length + 1, count + 1, 1
+    return length
+
+
+def join_numbers(template: bytes, size_bytes: int, values: IntArray, text: ByteArray) -> int:
+    """Reverse `split_numbers`, and return the length of `text`. A value takes up to 19 bytes."""
+    length = count = 0
+    for index in range(size_bytes):
+        if template[index] != _ZERO:
+            text[length], length = template[index], length + 1
+            continue
+        value, count, digit_count = values[count], count + 1, 1
+        rest = value // 10
+        while rest > 0:
+            rest, digit_count = rest // 10, digit_count + 1
+        for offset in range(digit_count - 1, -1, -1):
+            text[length + offset], value = _ZERO + value % 10, value // 10
+        length += digit_count
+    return length
