@@ -21,7 +21,6 @@ _RESTORATION_S = 0.5  # of a checkpoint, with the start of the process
 # journal/trial-cost.md has these. First, a fork's cost per simulated second, over its run's.
 _FORK_COST_RATIO = 1.5
 _FORK_BYTES, _FORK_NODE_BYTES = 65_000, 110  # besides those that grow with its time
-_CHECKPOINT_BYTES_PER_S = 150_000  # of forked time
 _HANDOFF_S = 0.004  # in which a call waits for the model server, and its core is idle
 _MEMORY_HEADROOM = 1.15
 _DATA_COPY_COUNT = 1.75  # of embedded data in a run: its manifest, and its compressed summary
@@ -103,7 +102,6 @@ def _estimate_nodes(spec: ExperimentSpec, runtime: Runtime) -> Estimate:
     if runtime == "sim":
         spill = estimate_spill(spec, quantities)
         fork_share = (forked_s := estimate_fork_duration_s(spec)) / spec.duration_s
-        checkpoint_bytes = _CHECKPOINT_BYTES_PER_S * min(forked_s, spec.duration_s, 1000)
         time_factor = 1 + _FORK_COST_RATIO * fork_share
         memory_bytes = costs.SIM_MEMORY_BYTES.compute_cost(quantities) + spill.resident_bytes
         return Estimate(
@@ -114,7 +112,7 @@ def _estimate_nodes(spec: ExperimentSpec, runtime: Runtime) -> Estimate:
                 + _estimate_fork_bytes(spec) * sum(item.count for item in plan_forks(spec))
             ),
             simulated_s=spec.duration_s + forked_s,
-            temporary_bytes=ceil(spill.file_bytes + checkpoint_bytes),
+            temporary_bytes=ceil(spill.file_bytes),  # a short disk gets no checkpoints
         )
     cpu_s, state_bytes = costs.LIVE_CPU_S.compute_cost(quantities), ceil(quantities.state_bytes)
     return Estimate(

@@ -39,7 +39,7 @@ LIKELY_COST_RATIO, UNLIKELY_COST_RATIO = 5, 40
 _INITIAL_COST_S = 0.1
 # A checkpoint precedes its forks by this time, in which the restored process rebuilds its caches.
 _WARM_UP_US = 1_000_000
-_MIN_FREE_BYTES = 4 << 30  # of the disk, which the results need more
+_MIN_FREE_BYTES = 2 << 30  # of the disk, which the results need more
 # Snapshots and blocks repeat the workload's values, megabytes apart.
 _COMPRESSION = zstandard.ZstdCompressionParameters.from_level(1, window_log=24)
 _logger = logging.getLogger(__name__)
