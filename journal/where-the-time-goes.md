@@ -115,3 +115,8 @@ those that were is in [episodes.md](episodes.md): the nominated leaders are the 
 40 experiments, one case of each scenario, ran alternately on one idle 32-core machine. 3562ee88 took 281, 303 and 283 s, with 7,109 to 7,596 CPU-s.
 6d568bd6 was stopped at 900 s in both of its runs, after 11,808 and 13,178 CPU-s. That is over 3.2 times the time and over 1.7 times the CPU. It used only
 13 to 15 cores on average. A long serial tail of trials or pairs is the likely cause, but its output was lost, so a hang is not excluded.
+
+## The whole night after shorter and fewer trials
+
+**The question:** forks are shorter and spread over idle cores, a noisy difference needs fewer of them, and the guard bounds a failing nominee. What share do
+trials have now, and is the tail gone? The development machine is shared, so one borrowed 32-core machine runs the night.
