@@ -29,7 +29,7 @@ def apply_groups(table, groups, max_result_bytes):
 
 def begin_snapshot(table):
     metadata = SnapshotMetadata(SnapshotPolicy(1, 1), b"", b"", b"", b"")
-    return SnapshotBuilder(1, b"", metadata, table)
+    return SnapshotBuilder(1, b"", metadata, table, table.freeze_columns())
 
 
 def read_puts(builder):

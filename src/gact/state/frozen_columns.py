@@ -22,7 +22,7 @@ class FrozenColumns:
     only a key's value location and length, at its first put. See journal/incremental-snapshots.md.
     """
 
-    def __init__(self, index: KeyIndex, chunks: ValueChunks, value_bytes: int) -> None:
+    def __init__(self, index: KeyIndex, chunks: ValueChunks) -> None:
         self.value_chunks: list[bytes] = []  # those copied so far
         self._index, self._old_chunks = index, chunks
         self._id_count = index.id_count
@@ -30,6 +30,7 @@ class FrozenColumns:
         self._saved: list[tuple[IntArray, IntArray]] = []  # ascending ids, and their old values
         self._length_chunks: list[bytes] = []
         key_count = index.id_count - 1
+        value_bytes = int(index.view_rows()[:, key_row.VALUE_LENGTH].sum())
         self.column_bytes = 2 * key_count, 4 * key_count, index.count_key_bytes(), value_bytes
 
     def save_values(self, ids: IntArray) -> None:

@@ -166,14 +166,12 @@ def apply_commands(
     request_results: IntArray,
     result_lengths: NDArray[np.uint32],
     result_locations: IntArray,
-    value_bytes: IntArray,
 ) -> int:
     """Return the number of results. A put stores the address of its value in the request.
 
-    A request's `request_results` are the counts of its gets, its results and their bytes. The one
-    item of `value_bytes` is the size of all keys' values.
+    A request's `request_results` are the counts of its gets, its results and their bytes.
     """
-    position = result_count = free_bytes = added_bytes = 0
+    position = result_count = free_bytes = 0
     for request in range(request_count):
         row = request * request_row.WIDTH
         session = row + request_row.SESSION
@@ -186,7 +184,6 @@ def apply_commands(
             entry, length = WIDTH * ids[position], load_uint32(lengths, index)
             position += 1
             if length != NO_VALUE:
-                added_bytes += length - entries[entry + VALUE_LENGTH]
                 entries[entry + VALUE_LOCATION], entries[entry + VALUE_LENGTH] = address, length
                 address += length
                 continue
@@ -199,7 +196,6 @@ def apply_commands(
         request_results[3 * request] = get_count
         request_results[3 * request + 1] = result_count - first_count
         request_results[3 * request + 2] = result_bytes
-    value_bytes[0] += added_bytes
     return result_count
 
 
@@ -245,12 +241,22 @@ def export_values(
     `cursor` holds the index of the next value, an offset in that value, and one in `output`.
     """
     index, start, size_bytes = cursor[0], cursor[1], cursor[2]
+    prefetched_count = index
     while index < count:
-        if index + _PREFETCH_DISTANCE < count:
-            prefetch_memory(max(locations[index + _PREFETCH_DISTANCE], get_address(cursor)))
-        length = load_uint32(get_address(lengths), index)
+        while prefetched_count < min(index + 2 * _PREFETCH_DISTANCE, count):
+            address = max(locations[prefetched_count], get_address(cursor))
+            prefetch_memory(address)
+            prefetch_memory(address + 63)
+            prefetched_count += 1
+        location, length = locations[index], load_uint32(get_address(lengths), index)
+        # Unchanged neighbours are adjacent in the previous snapshot, and take one copy.
+        while location <= 0 and index + 1 < count and locations[index + 1] == location - length:
+            joined_length = length + load_uint32(get_address(lengths), index + 1)
+            if joined_length - start > output_bytes - size_bytes:
+                break
+            index, length = index + 1, joined_length
         end = min(length, start + output_bytes - size_bytes)
-        _copy_value(get_address(output) + size_bytes, locations[index], start, end, chunks)
+        _copy_value(get_address(output) + size_bytes, location, start, end, chunks)
         size_bytes += end - start
         if end < length:
             start = end

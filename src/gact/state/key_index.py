@@ -49,14 +49,14 @@ class KeyIndex:
 
     def __init__(self) -> None:
         self.id_count = 1
-        self._rows = GrowingArray(np.zeros(key_row.WIDTH, np.int64))
+        self.rows = GrowingArray(np.zeros(key_row.WIDTH, np.int64))  # flat, with spare capacity
         self._keys = GrowingArray(np.zeros(0, np.uint8))
         self._slots = np.zeros(1, np.int32)  # ids
         self._next_slots: _NextSlots | None = None
 
     def view_rows(self) -> IntArray:
         """Return the rows by id, until the next insertion. The owner sets their values."""
-        return self._rows.items[: key_row.WIDTH * self.id_count].reshape(-1, key_row.WIDTH)
+        return self.rows.items[: key_row.WIDTH * self.id_count].reshape(-1, key_row.WIDTH)
 
     def copy_keys(self, start: int, stop: int) -> bytes:
         """Return a range of the joined keys, in id order."""
@@ -64,7 +64,7 @@ class KeyIndex:
 
     def count_key_bytes(self) -> int:
         last_row = key_row.WIDTH * (self.id_count - 1)
-        key_range: int = self._rows.items.item(last_row + key_row.KEY_RANGE)
+        key_range: int = self.rows.items.item(last_row + key_row.KEY_RANGE)
         return key_range >> key_row.KEY_LENGTH_BITS
 
     def resolve_ids(self, requests: RequestTable) -> IntArray:
@@ -72,7 +72,7 @@ class KeyIndex:
         row_count, id_count = requests.sum_column(request_row.COMMAND_COUNT), self.id_count
         key_bytes = self.count_key_bytes() + requests.sum_column(request_row.KEY_BYTES)
         keys = self._keys.reserve_capacity(key_bytes)
-        rows = self._rows.reserve_capacity(key_row.WIDTH * (id_count + row_count))
+        rows = self.rows.reserve_capacity(key_row.WIDTH * (id_count + row_count))
         if len(self._slots) < _GROWTH_SLOTS_PER_KEY * (id_count + row_count):
             self._grow_slots(row_count)
         ids = np.empty(row_count, np.int64)
@@ -96,5 +96,5 @@ class KeyIndex:
         is_full = len(self._slots) < _MIN_SLOTS_PER_KEY * required_count
         if is_full or len(pending.slots) <= _MAX_BLOCKING_SLOT_COUNT:
             command_count = len(pending.slots)
-        if pending.prepare_slots(self._rows.items, self.id_count, command_count):
+        if pending.prepare_slots(self.rows.items, self.id_count, command_count):
             self._slots, self._next_slots = pending.slots, None

@@ -170,7 +170,8 @@ class State:
         table = self._table = self._table or self._rebuild_table()
         digests, height = self.digests, self.digests.height
         self.results = results = self.results.prune_history(digests.snapshot_height, height)
-        is_deferred = may_defer and table.count_bytes() > MAX_BLOCKING_BYTES
+        columns = table.freeze_columns()
+        is_deferred = may_defer and sum(columns.column_bytes) > MAX_BLOCKING_BYTES
         metadata = SnapshotMetadata(
             self._policy,
             digests.state_digest,
@@ -179,7 +180,7 @@ class State:
             results.last_sequences,
             (digests.snapshot_height, digests.snapshot_digest) if is_deferred else None,
         )
-        self._snapshot = builder = SnapshotBuilder(height, block_digest, metadata, table)
+        self._snapshot = builder = SnapshotBuilder(height, block_digest, metadata, table, columns)
         self.snapshot_height, self.pending_bytes, self._history = height, builder.size_bytes, None
         self._remaining = self._policy.scale_intervals(builder.size_bytes)
         if not is_deferred:

@@ -4,17 +4,22 @@ from itertools import chain, islice
 
 from gact.crypto.hashing import hash_bytes
 from gact.state.digests import Snapshot
+from gact.state.frozen_columns import FrozenColumns
 from gact.state.snapshots import SnapshotMetadata, count_chunks, encode_prefix
 from gact.state.table import Table
 
 
 class SnapshotBuilder:
-    """Freezes `table`. The result does not depend on when, or how often, the methods are called."""
+    """`columns` are the frozen ones of `table`. No result depends on when a method is called."""
 
     def __init__(
-        self, height: int, block_digest: bytes, metadata: SnapshotMetadata, table: Table
+        self,
+        height: int,
+        block_digest: bytes,
+        metadata: SnapshotMetadata,
+        table: Table,
+        columns: FrozenColumns,
     ) -> None:
-        columns = table.freeze_columns()
         prefix = encode_prefix(metadata, columns.column_bytes)
         self.height = height
         self.size_bytes = sum(map(len, prefix)) + sum(columns.column_bytes)

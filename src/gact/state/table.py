@@ -22,7 +22,6 @@ class Table:
 
     def __init__(self, columns: Columns | None = None) -> None:
         self._index = KeyIndex()
-        self._value_bytes = np.zeros(1, np.int64)
         self._frozen: FrozenColumns | None = None
         self._frozen_request_count = 0  # of the source's payloads, those that `_frozen` includes
         if columns is not None:
@@ -31,7 +30,6 @@ class Table:
             rows = self._index.view_rows()
             rows[ids, key_row.VALUE_LOCATION] = lengths - lengths.cumsum()
             rows[ids, key_row.VALUE_LENGTH] = lengths
-            self._value_bytes[0] = rows[:, key_row.VALUE_LENGTH].sum()
         self._chunks = ValueChunks(columns.value_chunks if columns else ())
         self._source = ValueSource(self._chunks, None)
 
@@ -49,9 +47,8 @@ class Table:
             self._frozen.save_values(put_ids[:put_count])
         request_results = np.empty((len(rows), 3), np.int64)
         lengths, locations = np.empty(len(ids), np.uint32), np.empty(len(ids), np.int64)
-        block = self._index.view_rows(), ids, rows, len(rows), max_result_bytes
-        outputs = request_results, lengths, locations, self._value_bytes
-        count = kernels.apply_commands(*block, *outputs)
+        block = self._index.rows.items, ids, rows, len(rows), max_result_bytes
+        count = kernels.apply_commands(*block, request_results, lengths, locations)
         return Reads(request_results, lengths[:count], locations[:count], self._source)
 
     def find_value_lengths(self, requests: RequestTable) -> IntArray:
@@ -63,15 +60,10 @@ class Table:
         payloads, self._source = self._source.payloads, ValueSource(self._chunks, snapshot)
         self._source.payloads += payloads
 
-    def count_bytes(self) -> int:
-        """Return the size of the columns of a snapshot."""
-        index = self._index
-        return 6 * (index.id_count - 1) + index.count_key_bytes() + self._value_bytes.item()
-
     def freeze_columns(self) -> FrozenColumns:
         """Return the current content, which later requests do not change. One can be frozen."""
         assert self._frozen is None
-        self._frozen = FrozenColumns(self._index, self._chunks, self._value_bytes.item())
+        self._frozen = FrozenColumns(self._index, self._chunks)
         self._frozen_request_count = len(self._source.payloads)
         return self._frozen
 

@@ -2,6 +2,7 @@
 
 import socket
 from contextlib import suppress
+from functools import lru_cache
 from ipaddress import ip_address
 from typing import Any
 
@@ -13,9 +14,14 @@ def set_algorithm(tcp_socket: Any, name: str) -> None:
             tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, name.encode())
 
 
+@lru_cache(1024)
+def _is_loopback(address: str) -> bool:
+    return ip_address(address).is_loopback
+
+
 def configure_connection(tcp_socket: Any, name: str) -> None:
     with suppress(OSError):  # the peer may have reset the connection
-        if not ip_address(tcp_socket.getpeername()[0]).is_loopback:
+        if not _is_loopback(tcp_socket.getpeername()[0]):
             set_algorithm(tcp_socket, name)
 
 
