@@ -6,6 +6,7 @@ The host had 32 cores and a load average of 30 to 90, so the times are upper bou
 | Check | Result |
 |---|---|
 | The product's audit with seed 24: four upgrade scenarios from each of the four releases | 15 of 16 passed at once. The other passed after a correction of the audit, described below. |
+| Its other scenarios, with seed 24 | 14 of 38 were run, and passed. |
 | [The second record](audit-after-new-leader-rules.md#the-second-record): 4 nodes, 60 ms, 100 Mbit/s, 0.1% loss, values of 1 MB, eight faults | 566,244 calls and no violation. The longest time without an answer was 8.8 s, after all nodes were killed. |
 | Simplex, live: 7 nodes on `wan`, one of them equivocating, an adversarial advisor, seven faults | 268,354 commands, all acknowledged, and no violation. The longest commit gap was 13.3 s. |
 
