@@ -91,7 +91,7 @@ def test_estimate_has_the_memory_of_the_advisor(tmp_path):
                 "duration_s": 100,
                 "cluster": {"node_count": 10},
                 "load": LARGE_LOAD | {"read_fraction": read_fraction},
-                "faults": [{"nodes": "1-2", "window_s": [5, 1000], "rolling_interval_s": 30}],
+                "faults": [{"nodes": "1-2", "window_s": [8, 1000], "rolling_interval_s": 30}],
             }
             for read_fraction in (0, 0.3)
         ),
