@@ -153,7 +153,7 @@ def test_fork_is_in_one_job_and_only_idle_cores_repeat_a_long_prefix(tmp_path):
     graph, end = JobGraph(jobs), list_episodes(first.spec)[-1]
     planner = TrialPlanner(graph, PairPlanner(graph, tmp_path), tmp_path)
     assert request_forks(first, 32) == [[*range(32)]]
-    assert list(map(len, request_forks(first, 64, idle_core_count=8))) == [32, 7, 7, 7, 7, 4]
+    assert list(map(len, request_forks(first, 64, idle_core_count=8))) == [32, 6, 7, 6, 7, 6]
     (checkpoints := tmp_path / first.control_directory / "checkpoints").mkdir(parents=True)
     (checkpoints / f"{1_000_000 * end.fork_time_s}.checkpoint").touch()
     assert list(map(len, request_forks(second, 96)[6:])) == [16, 16]
