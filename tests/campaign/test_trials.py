@@ -94,6 +94,15 @@ def test_resumption_repeats_a_damaged_trial_of_an_unfinished_experiment(campaign
     assert recheck_experiment(outcomes[0].directory).stored == outcomes[0].verdict
 
 
+def test_resumed_run_repeats_a_damaged_trial(finished, tmp_path):
+    spec = read_outcomes(finished[1]).outcomes[0].experiment.spec
+    verdict = gact.run_experiment(spec, tmp_path, "sim")
+    (tmp_path / "verdict.json").unlink()
+    (list_trial_directories(tmp_path / "control")[0] / "clients/outcomes.trace").write_bytes(b"")
+    assert gact.run_experiment(spec, tmp_path, "sim") == verdict
+    assert recheck_experiment(tmp_path).verdict == verdict
+
+
 def test_check_reports_a_damaged_trial_and_a_resumption_repeats_a_controls(campaign):
     plan, output = campaign
     outcome, _ = read_outcomes(output).outcomes
