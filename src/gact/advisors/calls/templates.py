@@ -117,7 +117,7 @@ def merge_lines(
     The lines of a merged run come without their padding. The result is the same for the compact
     forms that the log of answers holds.
     """
-    if len(lines) < MIN_MERGED_COUNT:
+    if len(set(lines)) < MIN_MERGED_COUNT:  # a flood may repeat one line a thousand times
         yield lines, None
         return
     hints, end = _decode_lines(lines), 0
