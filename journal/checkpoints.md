@@ -49,8 +49,8 @@ its time and its content. The key is in the user's state directory. A checkpoint
 
 ## Scheduling
 
-A trial is identified by its run and its fork, so a job never becomes obsolete, and a control's trial serves every advisor. A sampled replay starts after
-its run's last trial, and runs every fork from time zero. It thereby also checks the checkpoints.
+A trial is identified by its run and its fork, so a job never becomes obsolete, and a control's trial serves every advisor. A sampled replay at first started after
+its run's last trial, and ran every fork from time zero. [trial-cost.md](trial-cost.md) has what replaced that.
 
 Idle cores used to start every pair up to the limit. They now start only those that the rule calls likely. `progress.json` sums the CPU time of the jobs by
 kind, so that no cost is outside every row again.
