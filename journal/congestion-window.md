@@ -146,3 +146,19 @@ new commands.
 | Pace | At most a quarter of a round's worth of requests waits on the link, at `network.bandwidth_mbit_per_s`. |
 | Send limit | One leader holds six times the bytes that one block acknowledged, within the session's mempool quota. The limit starts at the session's share of what the link carries in one round, and decays only while it binds. It is never below one request, or below 2 MiB divided by the session count. |
 | Retries | 512 KiB/s per session. A retry beyond that carries no request, and only asks for a missed acknowledgement or leader change. |
+
+## Rounds that are slow at any size
+
+A run of `stretch-timeout` leaders shrank the window to one request, although their empty blocks were as slow as their full ones. We expected
+the cure to be a faster recovery. The cells are mean latencies in seconds at 150 nodes and 20,000 commands/s, with f such leaders for 520 s.
+Seed 821096753 has eight of them in a row.
+
+| Rule | Seed 821096753 | With a fixed timeout | Seed 1 | Seed 2 |
+|---|---|---|---|---|
+| Before | 9.43 | 7.26 | 5.71 | 5.69 |
+| Not kept: below the initial window, a fast round multiplies it by 2.8 instead of 2 | 9.11 | | | |
+| A failed block confirms no decrease if its leader has just had as large a one certified | 7.15 | 4.68 | 4.81 | 4.45 |
+| **And a certified round decreases nothing if a quarter of its size took as long in that view** | 6.39 | 4.68 | 4.80 | |
+
+The refuted failure still counts as the first of two leaders' evidence, so a link that becomes thinner within a view costs no further failed view.
+Leaders that feign a thin link, with durations that grow with the size, can still shrink the window.

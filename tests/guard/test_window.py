@@ -104,3 +104,15 @@ def test_leader_believes_its_own_slow_round_at_once():
     cluster.run_views(2)
     cluster.driver.evaluate("qc", 1990, previous_leader=0, previous_block_bytes=8 << 20)
     assert cluster.window_bytes == 4 << 20
+
+
+def test_leaders_that_stretch_each_round_and_fail_the_last_leave_the_window_open():
+    """Their empty blocks are as slow as their full ones, and the failed ones are no larger."""
+    cluster = BackloggedCluster()
+    cluster.run_views(2)
+    for leader in [1, 2, 3, 4, 5, 6] * 2:
+        for trigger, size_bytes in [("qc", 0), ("qc", 1 << 20), ("qc", 1 << 20), ("tc", 1 << 20)]:
+            duration_ms = cluster.parameters.timeout_ms - 10
+            fields = {"previous_leader": leader, "previous_block_bytes": size_bytes}
+            cluster.driver.evaluate(trigger, duration_ms, **fields)
+    assert cluster.window_bytes == 8 << 20

@@ -127,7 +127,10 @@ def advance_window(
         if sample.size_step == 0:
             return state
         third_step = convert_to_step(STEP_BYTES[sample.size_step] // 3)
-        return decrease_window(limits, state, state.samples, sample, third_step)
+        decreased = decrease_window(limits, state, state.samples, sample, third_step)
+        # Such a failure may be the first sign of a thinner link, but confirms no earlier one.
+        is_refuted = _has_certified_size(state.samples, sample)
+        return replace(decreased, step=state.step) if is_refuted else decreased
 
     samples = (*state.samples, sample)[-SAMPLE_COUNT:]
     delay_ms = estimate_delay_ms(limits, samples)
@@ -147,7 +150,7 @@ def advance_window(
     implied_step = convert_to_step(implied_bytes)
     if is_in_time:
         return increase_window(limits, state, samples, sample, implied_step)
-    if sample.size_step == 0:
+    if sample.size_step == 0 or sample.duration_ms <= small_block_ms:  # no smaller block is faster
         return WindowState(state.step, samples, state.pending_leader, state.pending_step)
     return decrease_window(limits, state, samples, sample, implied_step)
 
@@ -188,6 +191,14 @@ def decrease_window(
         # A pending step that is already in force only shows that congestion continues.
         step = max(implied_step, state.pending_step) if state.pending_step < step else implied_step
     return WindowState(step, samples, sample.leader, implied_step)
+
+
+def _has_certified_size(samples: tuple[RoundSample, ...], sample: RoundSample) -> bool:
+    """Return whether the leader of `sample` has just had as large a block certified."""
+    return any(
+        earlier.leader == sample.leader and earlier.size_step >= sample.size_step
+        for earlier in samples[1 - SPAN_ROUND_COUNT :]
+    )
 
 
 def _find_small_block_duration_ms(samples: tuple[RoundSample, ...], sample: RoundSample) -> int:
