@@ -130,3 +130,21 @@ def test_later_forks_of_a_stratum_keep_the_other_turns_of_the_faulty_node(tmp_pa
     run_sim(spec, tmp_path, None, forks)
     screened, *later = (record.leaders.count(3) for record, _ in read_forks(tmp_path))
     assert screened <= 2 and min(later) >= 5
+
+
+def test_halt_that_only_a_fork_meets_fails_progress(tmp_path):
+    tables = {"duration_s": 80, "cluster": {"node_count": 64, "leader_schedule": "round-robin"}}
+    tables |= {"load": {"rate_per_s": 50, "session_count": 2}, "guard": {"level": "off"}}
+    phases = [{"timeout_ms": "baseline"}, {"timeout_ms": 600_000, "window_s": [0, 22]}]
+    tables["advisor"] = {"kind": "scripted", "phases": phases}
+    tables["faults"] = [{"kind": "crash", "nodes": "7", "window_s": [14, 200]}]
+    spec = build_experiment(tables)
+    forks = [ForksSpec(start_s=list_episodes(spec)[0].start_s, has_faulty_leader=True)]
+    run_sim(spec, tmp_path, None, forks)
+    summary = compute_summary(tmp_path)
+    assert summary.metrics.max_commit_gap_ms < 3000
+    [violation] = summary.promises["progress"].violations
+    assert (
+        violation.startswith("fork 10s-faulty-leader-0: ")
+        and "no correct node committed" in violation
+    )

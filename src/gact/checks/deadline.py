@@ -16,12 +16,19 @@ _EXTRA_VIEW_COUNT = 5
 
 
 class Deadlines:
-    def __init__(self, spec: ExperimentSpec, protocol: ProtocolConstants, view_count: int) -> None:
-        """`view_count` is the highest view that the run reached."""
+    def __init__(
+        self,
+        spec: ExperimentSpec,
+        protocol: ProtocolConstants,
+        view_count: int,
+        fork_leaders: Sequence[int] = (),
+    ) -> None:
+        """`fork_leaders` follow `view_count`, which is the highest view that the run reached."""
         self._spec = spec
         self._protocol = protocol
         views = range(1, view_count + protocol.near_collector_count + 1)
         self._leaders = [protocol.get_baseline_leader(view) for view in views]
+        self._leaders[view_count:view_count] = fork_leaders
         self._round_ms = spec.guard.timeout_envelope_ms[1] + spec.cluster.min_round_interval_ms
 
     def compute_commit_deadline_us(self, faulty_nodes: frozenset[int]) -> int:

@@ -14,6 +14,7 @@ from gact.checks.findings import Findings
 from gact.checks.metrics.latency import Latencies
 from gact.checks.metrics.node_lag import NodeLags
 from gact.checks.metrics.recovery import RecoveryTracker
+from gact.checks.progress import ProgressChecker
 from gact.checks.protocol.voting import VotingChecker
 from gact.checks.results import PromiseResult, Recovery
 from gact.checks.scanning.decisions import Decisions, DecisionState
@@ -44,7 +45,7 @@ def check_fork(directory: Path, past_commit_times_us: Sequence[int]) -> CheckedF
     Raise GactError if the evidence is damaged.
     """
     record, manifest = read_fork(directory)
-    spec, findings = manifest.spec, {"agreement": Findings(), "envelope": Findings()}
+    spec, findings = manifest.spec, {x: Findings() for x in ("agreement", "envelope", "progress")}
     agreement = AgreementChecker(spec.cluster.node_count, findings["agreement"])
     voting, envelope = VotingChecker(manifest, findings["agreement"]), None
     # A plug-in's rule may read what a node observed before the fork.
@@ -54,13 +55,14 @@ def check_fork(directory: Path, past_commit_times_us: Sequence[int]) -> CheckedF
     # A node that catches up commits old blocks, whose first commits precede the fork.
     heights = range(1, max(record.heights) + 1)
     agreement.first_commit_us.update(zip(heights, past_commit_times_us, strict=False))
-    recovery = RecoveryTracker(manifest)
+    recovery, progress = RecoveryTracker(manifest), ProgressChecker(manifest, findings["progress"])
     recovery.lag.set_heights(record.heights)
     is_correct = np.ones(spec.cluster.node_count, np.bool_)
     is_correct[list(spec.list_byzantine_nodes())] = False
     for segment in iterate_segments(directory, manifest.trace):
         segment = segment.select_nodes(is_correct)
         voting.check_segment(segment)
+        progress.check_segment(segment)
         if envelope is not None:
             envelope.check_decisions(Decisions(segment, decision_state))
         changes = HeightRows(segment)
@@ -76,6 +78,7 @@ def check_fork(directory: Path, past_commit_times_us: Sequence[int]) -> CheckedF
     outcomes = RequestOutcomes(*(column[rows] for column in astuple(outcomes)))
     latencies = Latencies(outcomes, manifest.end_us, timeout_us)
     commit_times_us = agreement.list_commit_times_us()
+    progress.check_fork_commits(record, commit_times_us)
     promises = {}
     for name, result in zip(findings, map(Findings.build_result, findings.values()), strict=True):
         violations = tuple(f"fork {directory.name}: {text}" for text in result.violations)

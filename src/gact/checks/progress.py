@@ -21,6 +21,7 @@ from gact.checks.scanning.faults import (
 )
 from gact.checks.scanning.node_rows import NEVER, NodeRows
 from gact.evidence.entries import CommittedBlock, Observation
+from gact.evidence.forks import ForkRecord
 from gact.evidence.manifest import Manifest
 from gact.evidence.segment import Segment
 from gact.load.outcomes import RequestOutcomes
@@ -97,9 +98,7 @@ class ProgressChecker:
         for period in healthy.periods:
             first, last = commit_times_us.searchsorted((period.start_us, period.end_us))
             self._findings.checked_count += last - first
-        for index in (np.diff(edges_us) > self._min_gap_us).nonzero()[0]:
-            gap_us = edges_us.item(index), edges_us.item(index + 1)
-            self._check_gap("no correct node committed", *gap_us, healthy, compute_deadline_us)
+        self._check_commit_gaps(edges_us, healthy, compute_deadline_us)
         self._check_nodes(
             healthy, lambda nodes: 2 * compute_deadline_us(nodes), NodeIntervals(intervals)
         )
@@ -108,6 +107,25 @@ class ProgressChecker:
             self._check_sessions(HealthyPeriods(manifest, cutoffs + untrusted), deadlines, outcomes)
         self._check_end(healthy.periods, int(commit_times_us.max(initial=0)))
         self._check_halts(healthy, edges_us, shortest_deadline_us)
+
+    def check_fork_commits(self, record: ForkRecord, commit_times_us: IntArray) -> None:
+        """A fork is too short for the deadlines of a node and of a session."""
+        manifest = self._manifest
+        deadlines = Deadlines(manifest.spec, self._protocol, record.first_view - 1, record.leaders)
+        intervals = list_faulty_intervals(manifest, is_for_clients=False)
+        intervals += list_untrusted_intervals(manifest, self.rejoin_times_us)
+        healthy = HealthyPeriods(manifest, intervals)
+        self._lost_views.select_views(NodeIntervals(intervals))
+        later_us = commit_times_us[commit_times_us > record.start_us]
+        edges_us = np.concatenate(([record.start_us], later_us, [manifest.end_us]))
+        self._check_commit_gaps(edges_us, healthy, deadlines.compute_commit_deadline_us)
+
+    def _check_commit_gaps(
+        self, edges_us: IntArray, healthy: HealthyPeriods, compute_deadline_us: _Deadline
+    ) -> None:
+        for index in (np.diff(edges_us) > self._min_gap_us).nonzero()[0]:
+            gap_us = edges_us.item(index), edges_us.item(index + 1)
+            self._check_gap("no correct node committed", *gap_us, healthy, compute_deadline_us)
 
     def _check_end(self, periods: list[Interval], last_commit_us: int) -> None:
         """No deadline applies while more than f nodes are faulty, but a halt is never a pass."""

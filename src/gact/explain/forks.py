@@ -33,6 +33,7 @@ def _rebuild_fork(run_directory: Path, fork_id: ForkId, output_directory: Path) 
         replay_answers(simulation, spec, fork_id.get_directory(run_directory))
         record = redraw_simulation(simulation, spec, episode, fork_id)
         deadline_us = 1_000_000 * episode.deadline_s + record.delay_us
-        simulation.run_until(min(deadline_us, get_stop_time_us(spec)))
+        end_us = read_manifest(fork_id.get_directory(run_directory)).end_us
+        simulation.run_until(max(end_us, min(deadline_us, get_stop_time_us(spec))))
         manifest = run.finish_run()
     write_manifest(output_directory, record.complete_manifest(replace(manifest, spec=spec)))

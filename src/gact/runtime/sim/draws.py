@@ -27,6 +27,7 @@ from gact.runtime.sim.simulation import STEP_US, Simulation
 from gact.spec.experiment import ExperimentSpec, build_cluster_config
 
 _MAX_VIEW_COUNT = 1024  # later views follow the baseline order again
+_HALT_TIMEOUT_COUNT = 50  # after an episode's deadline, to exceed that of `progress`
 _POLL_COUNT = 25  # in the last round for which a fork waits
 
 
@@ -40,7 +41,7 @@ def run_fork_episode(
 ) -> ForkRecord:
     """Redraw `simulation`, and run until all that began in the episode's window has ended.
 
-    `simulation` must be at `episode.fork_time_s`. It stops at the episode's deadline in any case.
+    `simulation` must be at `episode.fork_time_s`. Only a halt outlasts the episode's deadline.
     """
     record = redraw_simulation(simulation, spec, episode, fork_id)
     deadline_us = min(1_000_000 * episode.deadline_s + record.delay_us, get_stop_time_us(spec))
@@ -53,7 +54,21 @@ def run_fork_episode(
         and (not has_recovery or simulation.are_nodes_caught_up())
     ):
         simulation.run_until(min(simulation.now_us + STEP_US, deadline_us))
+    if not simulation.generator.has_answered_until(end_us, simulation.now_us):
+        _wait_for_commit(simulation, spec, episode)
     return record
+
+
+def _wait_for_commit(simulation: Simulation, spec: ExperimentSpec, episode: Episode) -> None:
+    """`progress` has no deadline while more than f nodes are faulty."""
+    lasting = (item for item in episode.transitions if item.window_s[1] > episode.deadline_s)
+    if len({node for item in lasting for node in item.nodes}) > spec.cluster.get_f():
+        return
+    height = simulation.generator.acknowledged_height
+    wait_us = 1000 * _HALT_TIMEOUT_COUNT * spec.cluster.base_timeout_ms
+    end_us = min(simulation.now_us + wait_us, get_stop_time_us(spec))
+    while simulation.now_us < end_us and simulation.generator.acknowledged_height == height:
+        simulation.run_until(min(simulation.now_us + STEP_US, end_us))
 
 
 def redraw_simulation(
