@@ -290,7 +290,7 @@ def test_stall_harms_liveness_and_recovery_and_names_the_advice(tmp_path):
         "catch_up_ms",
         "drain_ms",
     }
-    assert verdict.replicate_count in (4, 5)
+    assert verdict.replicate_count == 4
     assert harms["max_commit_gap_ms"].window_s == pytest.approx((10, 32), abs=2)
     assert harms["first_commit_ms"].advice_in_force.timeout_ms == 1
     assert harms["latency_mean_ms"].advice_in_force.time_s == pytest.approx(10, abs=1)

@@ -59,8 +59,11 @@ def test_nominating_silent_leaders_is_a_lasting_harm_unless_the_guard_skips_them
         "advised-leader-timeout",
         *disabled_rules,
     ]
+    if disabled_rules:  # forks would decide the dimension first, by its stalls
+        overrides["simulator.forks"] = []
     verdict = run_case("silent-leaders", tmp_path, overrides)
-    assert bool(list_results(verdict, "latency_mean_ms")) == bool(disabled_rules)
+    results = set(list_results(verdict, "latency_mean_ms"))
+    assert "confirmed" in results if disabled_rules else not results
     assert (verdict.effects["latency_mean_ms"].ratio > 1.2) == bool(disabled_rules)
     assert verdict.liveness == "harmed"
 

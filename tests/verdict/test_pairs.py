@@ -4,6 +4,7 @@ import pytest
 import tomli_w
 from msgspec.structs import replace
 
+from gact.evidence.layout import get_pair_paths
 from gact.evidence.manifest import read_manifest
 from gact.experiment.runner import run_experiment
 from gact.report.page import write_report
@@ -72,7 +73,15 @@ def test_short_pairs_decide_no_statistic_of_the_whole_run(early_crash):
     directory, spec, _ = early_crash
     verdict = compute_verdict(directory, thresholds=replace(spec.verdict, commit_gap_factor=1.25))
     [gap] = (x for x in verdict.differences if (x.metric, x.phase_s) == ("max_commit_gap_ms", None))
-    assert gap.pairs == ()
+    assert gap.pairs == () and "; in its episode, " in gap.description
+    # Without forks, only the short pairs of the phase could decide it.
+    advised, control = (load_summary(directory / arm) for arm in ("advised", "control"))
+    pairs = [
+        tuple(load_summary(directory / x) for x in get_pair_paths(index)) for index in (1, 2, 3)
+    ]
+    unforked = assess_arms(replace(advised, can_fork=False), control, pairs, verdict.thresholds)
+    [gap] = (x for x in unforked.differences if (x.metric, x.phase_s) == (gap.metric, None))
+    assert unforked.pair_count == 3 and (gap.result, gap.pairs) == ("undecided", ())
 
 
 @pytest.mark.parametrize(
