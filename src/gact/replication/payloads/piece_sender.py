@@ -26,6 +26,7 @@ PIECE_ORIGINS = RecordCache[tuple[Proposal, int]]("origin")
 """The proposal and the index of a piece that this process has encoded, for a replay's recording."""
 
 _MAX_ATTEMPT = 2
+_SMOOTHED_BLOCK_COUNT = 8
 _FAULTY_LOSS_FRACTION = 1 / 3
 _ADVISED_ROOT_DIVISOR = 4
 _DATA_COUNT, _SENT_COUNT = Register("sent_data_count"), Register("sent_piece_count")
@@ -48,8 +49,9 @@ def send_pieces(replica: Replica, proposal: Proposal) -> None:
     layout, voters = replica.shared.relay_tree.stripe_layout, header.parent_qc.voters
     earlier_voters = replica.tree.tip.header.parent_qc.voters
     counts = layout.count_delivered_pieces(header.proposer, voters, earlier_voters)
+    size_bytes = header.payload_bytes if is_idle else _smooth_size(replica, header.payload_bytes)
     plan = replica.shared.relay_tree.planner.select_plan(
-        header.payload_bytes, header.proposer, loss_fraction, is_idle, counts
+        size_bytes, header.proposer, loss_fraction, is_idle, counts
     )
     environment[_DATA_COUNT], environment[_SENT_COUNT] = plan
     environment[_ROUND] = header.round
@@ -60,6 +62,14 @@ def send_pieces(replica: Replica, proposal: Proposal) -> None:
         stripes = {layout.stripes[root] for root in roots if has_node(voters, root)}
         roots = [root for root in roots if layout.stripes[root] in stripes]
     replica.effects += build_transmissions(replica.shared, environment, proposal, plan, 0, roots)
+
+
+def _smooth_size(replica: Replica, payload_bytes: int) -> int:
+    """Return the size to plan for. A stripe that recent rounds did not use would come late."""
+    heights = range(replica.tree.committed.height + 1)[-_SMOOTHED_BLOCK_COUNT:]
+    proposals = filter(None, map(replica.tree.get_committed_proposal, heights))
+    sizes_bytes = [item.header.payload_bytes for item in proposals] or [payload_bytes]
+    return min(max(sum(sizes_bytes) // len(sizes_bytes), payload_bytes // 2), 4 * payload_bytes)
 
 
 def count_uncommitted_views(replica: Replica) -> int:
