@@ -132,3 +132,19 @@ def test_notice_is_renewed_once_before_it_expires():
         }
     )
     assert 60 <= second_s - first_s < 120
+
+
+@pytest.mark.parametrize("is_notice_false", [False, True])
+def test_put_is_answered_within_its_timeout_after_an_outage_that_closes_nothing(is_notice_false):
+    network = ClientNetwork(session_count=SESSION_COUNT)
+    queue = network.attach_queue()
+    if is_notice_false:
+        queue.handle_reply(network.now_us, 0, LoadNotice(0, SESSION_COUNT))
+    else:
+        activate_sessions(network, SESSION_COUNT // 2)
+    network.execute_command(queue, b"k", b"0")
+    network.drop_messages(lambda sender, destination, _: 4 in (sender, destination))
+    put = add_command(queue, b"k", b"1")
+    network.run_for(27)
+    network.drop_messages(lambda *delivery: False)
+    network.run_until(put.done, 60 - 27)

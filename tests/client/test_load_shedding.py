@@ -2,7 +2,7 @@
 
 from concurrent.futures import Future
 
-from gact.client.command_queue import PendingCommand
+from gact.client.pending_command import PendingCommand
 from tests.support.client_network import ClientNetwork
 
 
@@ -89,3 +89,17 @@ def test_every_call_is_answered_soon_after_the_commit_rate_recovers():
     client.offer_puts(10, rate_per_s=500)
     expected_count = len(client.open_commands) + 8 * 500
     assert client.offer_puts(8, rate_per_s=500) + client.offer_puts(3, 0) == expected_count
+
+
+def test_periodic_bursts_get_answers_at_40_percent_of_the_commit_rate_and_all_once_it_recovers():
+    network = ClientNetwork()
+    network.set_parameters(window_bytes=70_000)  # about 160 puts per second
+    client = OpenLoopClient(network, timeout_s=3)
+    counts = [
+        client.offer_puts(1, rate_per_s=1500) + client.offer_puts(3, rate_per_s=10)
+        for _ in range(12)
+    ]
+    assert sum(counts[3:]) > 0.4 * 160 * 4 * len(counts[3:]) and min(counts[3:]) > 0
+    network.set_parameters(window_bytes=4 << 20)
+    client.offer_puts(4, rate_per_s=0)
+    assert client.offer_puts(1, rate_per_s=900) + client.offer_puts(3, rate_per_s=0) == 900

@@ -1,7 +1,8 @@
 import pytest
 
-from gact.client.pacing import LIMIT_BLOCK_COUNT, MAX_SUBMIT_BYTES, RETRY_BYTES_PER_S
+from gact.client.pacing import MAX_SUBMIT_BYTES, RETRY_BYTES_PER_S
 from gact.client.session_row import LIMIT_BYTES
+from gact.replication.mempool.unsolicited import LIMIT_BLOCK_COUNT
 from gact.replication.messages.clients import Submit
 from tests.support.client_network import ClientNetwork, LoadNetwork, add_command
 

@@ -120,3 +120,10 @@ def test_node_that_discards_each_upload_and_times_its_receipt_does_not_starve_a_
         elif tracker.view > upload_view + 1 and network.get_leader(tracker.view + 4) == faulty_node:
             network.links.abort_connection(0, faulty_node)
             network.deliver(faulty_node, CLIENT, UploadReceipt(0))  # a pause of four views
+
+
+def test_upload_that_takes_a_minute_meets_the_session_deadline_with_31_nodes():
+    network = LimitedNetwork(31, client_bytes_per_s=1_000_000 / 63)
+    queue = network.attach_session(0)
+    queue.attach_connections(network.links)
+    network.execute_command(queue, b"k", bytes(1_000_000), timeout_s=85.5)

@@ -16,8 +16,8 @@ from tests.support.client_network import LoadNetwork
     [
         (1000, {}, 1),
         (4, {"session_count": 4096}, 4),
-        (4, {"session_count": 4096, "rate_per_s": 0}, 2),
-        (150, {"session_count": 4096}, 13),
+        (4, {"session_count": 4096, "rate_per_s": 0}, 1),
+        (150, {"session_count": 4096}, 4),
         (4, {"session_count": 4, "run_interval_ms": 1}, 3),
     ],
 )

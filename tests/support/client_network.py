@@ -4,7 +4,8 @@ from concurrent.futures import Future
 
 from msgspec import convert
 
-from gact.client.command_queue import CommandQueue, PendingCommand
+from gact.client.command_queue import CommandQueue
+from gact.client.pending_command import PendingCommand
 from gact.core.effects import Send
 from gact.load.generator import LoadGenerator
 from gact.replication.effects import Commit

@@ -8,10 +8,11 @@ import time
 from contextlib import suppress
 from typing import Self
 
-from gact.client.command_queue import CommandQueue, PendingCommand
+from gact.client.command_queue import CommandQueue
 from gact.client.load_shedding import CommandShedError
 from gact.client.network import NetworkDriver
 from gact.client.pacing import compute_committable_bytes
+from gact.client.pending_command import PendingCommand
 from gact.core.config import ClusterConfig
 from gact.core.environment import NEVER
 from gact.errors import GactError, InputError, RunError

@@ -1,6 +1,5 @@
 """Batches the commands of concurrent callers into the requests of one session."""
 
-from asyncio import Future
 from collections import OrderedDict, deque
 from itertools import accumulate, islice, takewhile
 
@@ -8,8 +7,10 @@ from msgspec import Struct
 
 from gact.arrays import IntArray
 from gact.client import session_row
+from gact.client.isolation import GetIsolator
 from gact.client.load_shedding import CommandShedError, LoadShedder, RequestTiming
 from gact.client.pacing import compute_batch_bytes
+from gact.client.pending_command import PendingCommand
 from gact.client.proofs import verify_read_results
 from gact.client.router import Router
 from gact.client.session import Sessions
@@ -18,10 +19,10 @@ from gact.core.environment import NEVER, Signer
 from gact.crypto.hashing import ZERO_DIGEST
 from gact.errors import RequestRefusedError
 from gact.node.inputs import Submissions
-from gact.replication.messages.clients import ReadResults, Reply
+from gact.replication.messages.clients import Acknowledgement, ReadResults, Reply, ResultNotice
 from gact.replication.shared import SharedWork
 from gact.state.columns import build_commands, split_values
-from gact.state.commands import COMMAND_OVERHEAD_BYTES, REQUEST_OVERHEAD_BYTES, Request
+from gact.state.commands import REQUEST_OVERHEAD_BYTES, Request
 from gact.state.requests import describe_requests
 from gact.state.results import ResultEntry, ResultTable, iterate_entries
 
@@ -29,21 +30,7 @@ REQUEST_INTERVAL_US = 5_000
 """The shortest time between two cuts. It bounds the signatures that a leader has to check."""
 
 RETRY_ROUND_COUNT = 3
-
-
-class PendingCommand(Struct, frozen=True, eq=False):
-    key: bytes
-    value: bytes | None  # None: a get
-    future: Future[bytes | None]
-    deadline_us: int = NEVER  # when its call times out
-
-    @property
-    def size_bytes(self) -> int:
-        return COMMAND_OVERHEAD_BYTES + len(self.key) + len(self.value or b"")
-
-    def set_result(self, result: bytes | None) -> None:
-        if not self.future.done():
-            self.future.set_result(result)
+_ISOLATION_RETRY_COUNT = 6
 
 
 class _OpenRequest(Struct, frozen=True):
@@ -70,6 +57,8 @@ class CommandQueue:
         # by the sequence of a committed request
         self._open_gets: dict[int, list[PendingCommand]] = {}
         self._repeated_gets: dict[int, list[PendingCommand]] = {}  # a late result still answers
+        self._isolator = GetIsolator(_ISOLATION_RETRY_COUNT * retry_interval_us)
+        self._is_block_full = False  # that of the acknowledgement that is being handled
         self._next_cut_us = 0
         self._replaced: deque[_OpenRequest] = deque()  # as `Sessions.replaced`
         self._refused_limit_bytes = 0  # which the first of those requests exceeds
@@ -89,8 +78,12 @@ class CommandQueue:
         return is_unsigned
 
     def handle_timer(self, now_us: int) -> Submissions | None:
+        if sequences := self._isolator.select_sequences(now_us, self._open_gets):
+            gets = [command for sequence in sequences for command in self._open_gets.pop(sequence)]
+            repeated = filter(self._isolator.commands.__contains__, gets)
+            self._unsigned = OrderedDict.fromkeys([*repeated, *self._unsigned])
         for sequence in self._router.take_abandoned(now_us, self._session, self._is_abandoned):
-            self._open_gets.pop(sequence, None)
+            self._isolator.record_abandoned(sequence, len(self._open_gets.pop(sequence, ())))
         if now_us >= self._next_cut_us:
             if limit_bytes := self._router.find_exceeded_limit(self._session):
                 self._replace_refused_request(now_us, limit_bytes)
@@ -102,6 +95,12 @@ class CommandQueue:
         return submissions
 
     def handle_reply(self, now_us: int, sender: int, reply: Reply) -> Submissions | None:
+        self._is_block_full = type(reply) is Acknowledgement and reply.header.is_full
+        if type(reply) is ResultNotice:
+            last_sequence = min(
+                reply.last_sequence, self._sessions.get_head_sequence(self._session)
+            )
+            self._isolator.record_notice(range(reply.first_sequence, last_sequence + 1))
         self._router.handle_reply(now_us, sender, reply)
         if self._repeated_gets and type(reply) is ReadResults:
             self._handle_late_results(reply)
@@ -115,9 +114,9 @@ class CommandQueue:
             open_bytes = sum(request.timing.size_bytes for request in self._signed)
             if open_bytes >= self._shedder.window_bytes:
                 self._shedder.record_blocked_command(now_us)
-        for sequence in range(last_sequence - request_count + 1, last_sequence + 1):
-            request = self._signed.popleft()
-            self._shedder.record_acknowledgement(now_us, request.timing)
+        requests = [self._signed.popleft() for _ in range(request_count)]
+        self._shedder.record_block(now_us, [item.timing for item in requests], self._is_block_full)
+        for sequence, request in enumerate(requests, last_sequence - request_count + 1):
             for command in request.commands:
                 if command.value is None:
                     self._open_gets.setdefault(sequence, []).append(command)
@@ -204,10 +203,15 @@ class CommandQueue:
         open_bytes: int = self._sessions.rows.item(self._session, session_row.OPEN_BYTES)
         if not self._unsigned or self._replaced or open_bytes >= self._shedder.window_bytes:
             return False
-        return self._may_sign_command(next(iter(self._unsigned))) or not self._signed
+        first = next(iter(self._unsigned))
+        if self._isolator.commands:
+            return first in self._isolator.commands and not self._signed
+        return self._may_sign_command(first) or not self._signed
 
     def _may_sign_command(self, command: PendingCommand) -> bool:
         """Until a request of this owner commits, `Sessions.take_over` may sign each one again."""
+        if self._isolator.commands:
+            return command in self._isolator.commands
         is_head_own = self._sessions.rows.item(self._session, session_row.IS_HEAD_OWN)
         return command.value is None or bool(is_head_own)
 
@@ -228,7 +232,9 @@ class CommandQueue:
         waiting = commands[-1:] or list(islice(self._unsigned, 1))
         deadline_us = waiting[0].deadline_us if waiting else NEVER
         size_bytes = REQUEST_OVERHEAD_BYTES + sum(command.size_bytes for command in commands)
-        timing = RequestTiming(now_us, deadline_us, size_bytes, is_first=not self._signed)
+        timing = RequestTiming(
+            now_us, deadline_us, size_bytes, not self._signed, self._shedder.acknowledged_bytes
+        )
         self._signed.append(_OpenRequest(commands, timing))
         pairs = [(command.key, command.value) for command in commands]
         columns = build_commands(pairs or [(self._owner_nonce.to_bytes(16), None)])
@@ -238,7 +244,7 @@ class CommandQueue:
     def _update_deadline(self) -> None:
         is_refused = self._router.find_exceeded_limit(self._session) is not None
         cut_us = self._next_cut_us if is_refused or self._may_cut_request() else NEVER
-        self.deadline_us = min(cut_us, self._router.deadline_us)
+        self.deadline_us = min(cut_us, self._isolator.end_us, self._router.deadline_us)
 
 
 def _answer_gets(gets: dict[int, list[PendingCommand]], entry: ResultEntry) -> list[PendingCommand]:

@@ -6,7 +6,6 @@
 
 from gact.arrays import IntArray
 from gact.client.pacing import (
-    LIMIT_BLOCK_COUNT,
     MAX_SUBMIT_BYTES,
     MAX_UNSOLICITED_WEIGHT,
     MIN_UNSOLICITED_DIVISOR,
@@ -36,6 +35,7 @@ from gact.client.session_row import (
     RETRY_US,
     SENT_COUNT,
     UNSOLICITED_BYTES,
+    WAITING_US,
     WAITING_VIEW,
     WIDTH,
 )
@@ -43,6 +43,7 @@ from gact.core.config import NO_NODE
 from gact.core.environment import NEVER
 from gact.native.memory import Int64Column
 from gact.replication.mempool import submit_row
+from gact.replication.mempool.unsolicited import LIMIT_BLOCK_COUNT
 from gact.state import head_row, request_row, result_row
 from gact.state.kernel_support import are_equal_digests, copy_words, get_head_sequence
 
@@ -140,15 +141,14 @@ def send_requests(
     leader: int,
     view: int,
     next_leaders: IntArray,
-    sends_all_ahead: int,
     submits: IntArray,
     deadline_us: IntArray,
 ) -> int:
     """Return the number of `submits`. Lower `deadline_us[0]` to each new timer.
 
     A session sends the requests within UNSOLICITED_BYTES, and offers the rest of LIMIT_BYTES.
-    The two `next_leaders` get the former too, in full submits only unless `sends_all_ahead`. Their
-    connections are then past slow start when the next view begins, and have carried the backlog.
+    The two `next_leaders` get the former too, in full submits only. Their connections are then past
+    slow start when the next view begins, and the backlog has already crossed them.
     """
     count = end = awaited_end = 0
     for session in range(session_count):
@@ -171,7 +171,7 @@ def send_requests(
             continue
         if sessions[row + RETRY_US] == NEVER:
             sessions[row + RETRY_US] = retry_us + sessions[row + BACKOFF_US]
-            sessions[row + WAITING_VIEW] = view
+            sessions[row + WAITING_VIEW], sessions[row + WAITING_US] = view, now_us
             deadline_us[0] = min(deadline_us[0], retry_us)
         sent_stop = index  # a grant may be in transit for the offered requests
         unsolicited_count = _count_prefix(sessions, row, requests, start, UNSOLICITED_BYTES)
@@ -202,11 +202,11 @@ def send_requests(
             while node != NO_NODE and sessions[row + LINK_FREE_US] <= now_us + max_queued_us:
                 submit, index = count * submit_row.WIDTH, start + sessions[column]
                 _add_submit(sessions, session, heads, node, view, submits, submit)
-                submits[submit + submit_row.IS_CONTINUATION] = submit_row.AHEAD
+                submits[submit + submit_row.IS_CONTINUATION] = 1
                 index = _fill_submit(requests, index, unsolicited_stop, submits, submit)
+                if index >= unsolicited_stop:  # the submit is not full
+                    break
                 size_bytes = submits[submit + submit_row.SIZE_BYTES]
-                if index >= unsolicited_stop and not (sends_all_ahead and size_bytes):
-                    break  # the submit is not full
                 _occupy_link(sessions, row, now_us, bytes_per_s, size_bytes)
                 sessions[column], count = index - start, count + 1
     return count
@@ -374,7 +374,7 @@ def acknowledge_requests(
                 _update_unsolicited(
                     sessions, row, session_count, unsolicited_bytes, size_bytes, share
                 )
-                sessions[row + WAITING_VIEW] = view
+                sessions[row + WAITING_VIEW], sessions[row + WAITING_US] = view, now_us
                 if sessions[row + RESULT_RETRY_US] == NEVER:
                     _restart_result_timer(sessions, row, retry_us)
                 outcome, outcome_count = outcome_count * OUTCOME_WIDTH, outcome_count + 1

@@ -1,6 +1,9 @@
 """What the sessions of one process know about the leader, and which nodes they ask."""
 
+import numpy as np
+
 from gact.client.round_clock import RoundClock
+from gact.core.config import NO_NODE
 from gact.replication.messages.blocks import Certificates
 from gact.replication.schedule import get_entered_round
 from gact.replication.shared import SharedWork
@@ -13,6 +16,7 @@ class LeaderTracker:
         self._shared = shared
         self.view = 1
         self.leader = shared.schedule.get_baseline_leader(1)
+        self.homes = np.full(shared.config.session_count, NO_NODE)  # by session that has one
         self.clock = RoundClock(shared.config.round_interval_us)
         self.progress_round = 0  # the highest that is known to have committed a block
         self._watched_view = 0
@@ -31,6 +35,11 @@ class LeaderTracker:
         if entry.round == entry.high_qc.round + 1:  # the previous view ended without a timeout
             self.progress_round = self.clock.certified_round
         return True
+
+    def get_target(self, session: int) -> int:
+        """Return the node that gets the session's requests."""
+        home: int = self.homes.item(session)
+        return self.leader if home == NO_NODE else home
 
     def get_fallback_leader(self) -> int:
         """Return the node that leads next if the current view times out."""

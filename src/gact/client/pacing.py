@@ -1,6 +1,7 @@
 """Bounds what one session sends again. journal/congestion-window.md has the measurements."""
 
 from gact.core.config import ClusterConfig
+from gact.core.environment import NEVER
 
 MAX_SUBMIT_BYTES = 128 << 10
 """A leader can propose the first requests of a backlog while the others are still in transit."""
@@ -11,20 +12,8 @@ MAX_BATCH_BYTES = 32 << 10
 MIN_LIMIT_BYTES = 2 << 20
 """The send limits of all sessions never fall below equal parts of this."""
 
-LIMIT_BLOCK_COUNT = 6
-"""Three blocks are in flight, and each may be twice as large as the last acknowledged one."""
-
 RETRY_BYTES_PER_S = 512 << 10
 MAX_COPY_BYTES = 2 << 20
-
-INITIAL_UNSOLICITED_BYTES = 4 << 20
-"""What all sessions together send a node without a grant, until large blocks have committed."""
-
-GROUP_UNSOLICITED_BYTES = 64 << 10
-"""The least such part of a session in a group, whose links are as declared."""
-
-MANY_SESSION_COUNT = 256
-"""From this many on, a new leader would spend much of a round on one submit from each."""
 
 MAX_UNSOLICITED_WEIGHT = 2
 """A session with more than an equal part of the last block sends up to so many times as much."""
@@ -32,26 +21,24 @@ MAX_UNSOLICITED_WEIGHT = 2
 MIN_UNSOLICITED_DIVISOR = 16
 """Among many sessions, one whose requests are that large sends up to this part of the total."""
 
-MIN_UNSOLICITED_BYTES = 512
-"""An offer, its grant and the receipt take as much."""
-
-
 RETRY_MESSAGE_BYTES = 600
 """A session's retry and its answers on one node's link, with their frames and packet headers."""
 
 MAX_ASSUMED_BYTES_PER_S = 1 << 20
-MAX_SEPARATE_BYTES_PER_S = 64 << 10
+MAX_SEPARATE_BYTES_PER_S = 32 << 10
 """Separate clients share no replies, so they allow for a link that is slower still."""
 
-MAX_RETRY_US = 40_000_000
+MAX_RETRY_US = 25_000_000
 
 
-def compute_max_retry_us(config: ClusterConfig, active_count: int = 0) -> int:
+def compute_max_retry_us(
+    config: ClusterConfig, active_count: int = 0, has_group: bool = False
+) -> int:
     """Return the interval at which all sessions' retries take a quarter of a node's link.
 
-    `active_count` is that of a `LoadNotice`.
+    `active_count` is that of a `LoadNotice`. The links of a group are as declared.
     """
-    bytes_per_s = min(config.egress_bytes_per_s, MAX_ASSUMED_BYTES_PER_S)
+    bytes_per_s = min(config.egress_bytes_per_s, NEVER if has_group else MAX_ASSUMED_BYTES_PER_S)
     configured_us = 4_000_000 * config.session_count * RETRY_MESSAGE_BYTES // bytes_per_s
     active_us = 4_000_000 * active_count * RETRY_MESSAGE_BYTES // MAX_SEPARATE_BYTES_PER_S
     return min(max(configured_us, active_us), MAX_RETRY_US)
@@ -71,22 +58,6 @@ def compute_committable_bytes(config: ClusterConfig) -> int:
     return config.count_relayed_bytes(2 * config.base_timeout_us)
 
 
-def compute_unsolicited_bytes(
-    config: ClusterConfig, block_bytes: int, has_group: bool = False
-) -> int:
-    """Return how much of its backlog a session sends a node without a grant, at equal shares.
-
-    Votes wait behind these bytes, so those of all sessions take a quarter of the base timeout.
-    The links may be slower than declared, but they have carried a block of `block_bytes`.
-    """
-    link_bytes = config.egress_bytes_per_s * config.base_timeout_us // 4_000_000
-    initial_bytes = max(
-        INITIAL_UNSOLICITED_BYTES, has_group * GROUP_UNSOLICITED_BYTES * config.session_count
-    )
-    total_bytes = min(link_bytes, max(initial_bytes, LIMIT_BLOCK_COUNT * block_bytes))
-    return max(total_bytes // config.session_count, MIN_UNSOLICITED_BYTES)
-
-
 def compute_send_limits(config: ClusterConfig) -> tuple[int, int, int]:
     """Return the initial, least and greatest part of a session's backlog that a leader is sent.
 
@@ -97,9 +68,3 @@ def compute_send_limits(config: ClusterConfig) -> tuple[int, int, int]:
     min_bytes = min(MIN_LIMIT_BYTES // config.session_count, max_bytes)
     link_bytes = config.egress_bytes_per_s * config.round_interval_us // 1_000_000
     return min(max(link_bytes // config.session_count, min_bytes), max_bytes), min_bytes, max_bytes
-
-
-def is_slow_start_costly(config: ClusterConfig) -> bool:
-    """Return whether the three round trips of a full submit on a cold connection delay a block."""
-    has_windows = config.congestion_control != "none"
-    return has_windows and 3 * config.max_round_trip_us > config.round_interval_us // 4

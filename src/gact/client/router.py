@@ -3,7 +3,7 @@
 Kernels send and acknowledge for all sessions at once. Refusals and retries are handled here.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Protocol
 
 import numpy as np
@@ -12,21 +12,17 @@ from gact.arrays import IntArray
 from gact.client import session_row
 from gact.client.compiled import kernels
 from gact.client.downloads import Downloads
+from gact.client.homes import SINGLE_COPY_DELAY_US, SINGLE_HOME_US, Home
 from gact.client.leader_tracker import LeaderTracker
 from gact.client.load_tracker import LoadTracker
 from gact.client.outbox import Outbox
 from gact.client.pacing import (
-    MANY_SESSION_COUNT,
     MAX_COPY_BYTES,
-    MIN_UNSOLICITED_BYTES,
     RETRY_BYTES_PER_S,
     compute_max_retry_us,
     compute_send_limits,
-    compute_unsolicited_bytes,
-    is_slow_start_costly,
 )
 from gact.client.proofs import verify_acknowledgement, verify_read_results
-from gact.client.retry_limiter import RetryLimiter
 from gact.client.session import Sessions
 from gact.client.transfer_progress import CHECK_INTERVAL_US, Connections
 from gact.client.transfer_timer import TransferTimer
@@ -36,6 +32,11 @@ from gact.core.environment import NEVER
 from gact.core.views import SPAN_ROUND_COUNT
 from gact.node.inputs import Submissions
 from gact.replication.mempool import submit_row
+from gact.replication.mempool.unsolicited import (
+    MIN_UNSOLICITED_BYTES,
+    compute_total_unsolicited_bytes,
+    is_slow_start_costly,
+)
 from gact.replication.messages.clients import (
     Acknowledgement,
     LoadNotice,
@@ -56,9 +57,6 @@ from gact.state.results import ROW_BYTES, ResultTable
 MAX_COPY_COUNT = 128
 RESULT_QUERY_LIMIT = 6
 """Nodes keep results for a bounded time. A query counts if a block was certified since."""
-
-RECONNECT_INTERVAL_US = 3_000_000
-"""A session that backs off replaces its lost connections at this interval."""
 
 _UNSET_COLUMNS = (
     session_row.RESUME_US,
@@ -94,11 +92,12 @@ class Router:
         sessions: Sessions,
         listener: OutcomeListener,
         retry_interval_us: int,
+        homes: Sequence[Home] = (),
     ) -> None:
+        """`homes` cover all sessions or none. A separate client takes one while it backs off."""
         self.deadline_us = NEVER
         self.connections: Connections | None = None
         self._check_us = NEVER  # when `connections` are observed next
-        self._reconnect_us = NEVER
         self._shared = shared
         self._sessions = sessions
         self._refusal_delay_us = max(shared.config.round_interval_us // 4, 10_000)
@@ -108,8 +107,10 @@ class Router:
         self._bytes_per_s = shared.config.egress_bytes_per_s
         self._retry_bytes_per_s = min(RETRY_BYTES_PER_S, self._bytes_per_s // 4 + 1)
         self._listener = listener
-        self._retry_limiter = RetryLimiter(sessions, retry_interval_us)
         self._tracker = LeaderTracker(shared)
+        self._homes = homes
+        for home in homes:
+            self._tracker.homes[home.sessions] = home.node
         self._next_leaders = np.full(2, NO_NODE)  # by column of AHEAD_COUNTS
         self._select_next_leaders(NO_NODE)
         initial_bytes, *limits = compute_send_limits(shared.config)
@@ -117,7 +118,6 @@ class Router:
         sessions.rows[:, session_row.LIMIT_BYTES] = initial_bytes
         self._block_bytes = 0  # the largest payload among the recent acknowledgements
         self._has_group = bool((sessions.rows[:, session_row.GROUP] > 0).any())
-        self._sends_all_ahead = self._has_group and len(sessions.rows) >= MANY_SESSION_COUNT
         sessions.rows[:, session_row.UNSOLICITED_BYTES] = self._compute_unsolicited_bytes()
         sessions.rows[:, session_row.COPY_COUNT] = 1
         sessions.rows[:, _UNSET_COLUMNS] = NEVER
@@ -157,14 +157,20 @@ class Router:
 
     def handle_reply(self, now_us: int, sender: int, reply: Reply) -> None:
         """Ignore a reply that is stale or lacks a valid proof. May raise SessionConflictError."""
+        for home in self._homes:
+            if sender == home.node:
+                home.answer_us = now_us
         if type(reply) is Acknowledgement:
             self._handle_acknowledgement(now_us, reply)
         elif type(reply) is ReadResults:
             self._handle_results(now_us, sender, reply)
         elif type(reply) is Redirect:
             if self._tracker.adopt_certificates(now_us, reply.certificates):
-                self._change_leader(now_us)
-                self._select_next_leaders(reply.nominee)
+                if not self._homes:
+                    self._change_leader(now_us)
+                    self._select_next_leaders(reply.nominee)
+                if self._load.active_count:
+                    self._advance_result_queries(now_us)
         elif isinstance(reply, SessionReply) and self._sessions.is_owned(reply.session):
             if isinstance(reply, ResultNotice):
                 self._get_downloads(reply.session).handle_notice(now_us, sender, reply)
@@ -174,7 +180,7 @@ class Router:
                 self._load.record_notice(now_us, sender, reply.active_count)
             elif not isinstance(reply, Refusal) or reply.reason == "too-large":
                 self._deferred_replies.append((sender, reply))
-            elif sender == self._tracker.leader:
+            elif sender == self._tracker.get_target(reply.session):
                 self._handle_refusal(now_us, reply)
 
     def take_submissions(self, now_us: int) -> Submissions | None:
@@ -185,15 +191,15 @@ class Router:
         self._deferred_replies.clear()
         if now_us >= self.deadline_us:
             self._handle_deadlines(now_us)
-        if self.connections and now_us >= self._reconnect_us:
-            self._replace_lost_connections(now_us, self.connections)
-        self.deadline_us = min(self.deadline_us, self._check_us, self._reconnect_us)
+        self.deadline_us = min(self.deadline_us, self._check_us)
         if not self._has_unsent:
             return None
         submits, singles, tracker = self._send_requests(now_us), self._outbox.submits, self._tracker
         if not (count := len(singles) + len(submits)):
             return None
-        for node in tracker.take_due_subscriptions(now_us):
+        if self._homes:
+            submits[:, submit_row.NODE] = tracker.homes[submits[:, submit_row.SESSION]]
+        for node in () if self._homes else tracker.take_due_subscriptions(now_us):
             # The subscriber rotates, because a node may censor particular sessions.
             index = tracker.view % count - len(submits)
             subscriber = submits[index] if index < 0 else singles[index]
@@ -202,6 +208,13 @@ class Router:
             submits, self._outbox.submits = np.concatenate((singles, submits)), []
             submits = submits[submits[:, submit_row.SESSION].argsort(kind="stable")]
         submits[:, submit_row.KNOWN_ACTIVE_COUNT] = self._load.compute_known_count(now_us)
+        if self._homes:
+            is_home = submits[:, submit_row.NODE] == tracker.homes[submits[:, submit_row.SESSION]]
+            is_home &= submits[:, submit_row.OVERDUE_RESULT_SEQUENCE] == 0  # it needs a redirect
+            submits[:, submit_row.FORWARDING] = np.where(
+                is_home, submit_row.HOME, submit_row.FORWARD
+            )
+            submits[:, submit_row.IS_CONTINUATION] = 0
         return Submissions(submits, self._sessions.requests)
 
     def _schedule_check(self, now_us: int) -> None:
@@ -222,26 +235,6 @@ class Router:
                     downloads.handle_abort(node)
             if uploads.has_transfers or downloads.has_transfers:
                 self._schedule_check(now_us)
-
-    def _replace_lost_connections(self, now_us: int, connections: Connections) -> None:
-        """Find the end of an outage between two retries.
-
-        Congestion and an outage both silence the nodes, but only an outage closes the connections.
-        Until it ends, these submits cost a link no more than a failed connect.
-        """
-        rows, tracker = self._sessions.rows, self._tracker
-        retries_us = rows[:, [session_row.RETRY_US, session_row.RESULT_RETRY_US]].min(axis=1)
-        is_backing_off = (retries_us > now_us + self._retry_interval_us) & (retries_us < NEVER)
-        self._reconnect_us = now_us + RECONNECT_INTERVAL_US if is_backing_off.any() else NEVER
-        for session in np.flatnonzero(is_backing_off).tolist():
-            leaders = dict.fromkeys((tracker.leader, tracker.get_fallback_leader()))
-            nodes = [node for node in leaders if not connections.has_connection(session, node)]
-            if len(nodes) == len(leaders):  # they may stay down
-                nodes += tracker.take_rotating_nodes(session, "connections")
-            own = self._sessions.get_range(session, session_row.OPEN_COUNT)
-            for node in dict.fromkeys(nodes):
-                stop, self._has_unsent = min(own.start + 1, own.stop), True
-                self._get_uploads(session).repeat_requests(node, own.start, stop)
 
     def _handle_upload_reply(self, now_us: int, node: int, reply: SessionReply) -> None:
         uploads, self._has_unsent = self._get_uploads(reply.session), True
@@ -266,7 +259,6 @@ class Router:
             *times_us,
             *link,
             self._next_leaders,
-            self._sends_all_ahead,
             submits,
             deadline_us,
         )
@@ -291,14 +283,12 @@ class Router:
             resume_us += rows[:, session_row.BACKOFF_US] * turns // ranks[-1]
         # The last request that went ahead goes again, so a leader that has lost them refuses it.
         counts = rows[:, session_row.AHEAD_COUNTS] @ (self._next_leaders == self._tracker.leader)
-        self._resume_sending(rows, np.maximum(counts - (not self._sends_all_ahead), 0), resume_us)
-        if self._load.active_count:
-            self._advance_result_queries(now_us)
+        self._resume_sending(rows, np.maximum(counts - 1, 0), resume_us)
 
     def _select_next_leaders(self, nominee: int) -> None:
         """The baseline leader follows a timeout, so an unproven `nominee` never replaces it."""
         config, tracker = self._shared.config, self._tracker
-        if is_slow_start_costly(config):
+        if is_slow_start_costly(config) and not self._homes:
             fallback = tracker.get_fallback_leader()
             self._next_leaders[:] = [
                 node if 0 <= node < config.node_count and node != tracker.leader else NO_NODE
@@ -351,6 +341,11 @@ class Router:
         if outcome_count:
             height = reply.header.height
             self._listener.handle_acknowledgements(now_us, outcomes[:outcome_count], height)
+        for home in self._homes:
+            is_busy = self._load.active_count and now_us < home.start_us + SINGLE_HOME_US
+            if not (self._has_group or is_busy):
+                self._homes = ()
+                self._move_sessions(now_us, home.sessions, NO_NODE)
         for index in foreign_indexes[:foreign_count].tolist():
             head = view_heads(reply.heads)[index]
             sessions.take_over(head)
@@ -394,9 +389,12 @@ class Router:
         rows = self._sessions.rows
         overdue_sessions = np.empty(len(rows), np.int64)
         count = kernels.expire_timers(rows, len(rows), now_us, overdue_sessions)
-        retrying_sessions = self._retry_limiter.admit_retries(now_us, overdue_sessions[:count])
-        for session in overdue_sessions[:count].tolist():
-            if session in retrying_sessions:
+        overdue_sessions = overdue_sessions[:count]
+        self._take_home_if_late(now_us, overdue_sessions)
+        for home in self._homes:
+            self._check_home(now_us, home)
+        for session in overdue_sessions.tolist():
+            if now_us >= rows.item(session, session_row.RETRY_US):
                 self._resend_overdue_requests(now_us, session)
             if now_us >= rows.item(session, session_row.RESULT_RETRY_US):
                 self._query_results(now_us, session)
@@ -404,6 +402,50 @@ class Router:
         earliest_us = now_us + self._refusal_delay_us // 2
         self.deadline_us = max(kernels.find_deadline(rows, len(rows)), earliest_us)
         self._has_unsent = True
+
+    def _take_home_if_late(self, now_us: int, sessions: IntArray) -> None:
+        """Following the leaders costs messages in every view, for which a link may be too slow."""
+        if self._homes or self._has_group or not len(sessions):
+            return
+        row, node_count = self._sessions.rows[sessions[0]], self._shared.config.node_count
+        is_late = now_us - row[session_row.WAITING_US] >= 3 * self._retry_interval_us
+        if is_late and now_us >= row[session_row.RETRY_US] and self._compute_max_backoff_us():
+            nodes = self._tracker.take_rotating_nodes(sessions.item(0), "homes", node_count)
+            self._homes, self._next_leaders[:] = [Home(sessions, nodes, now_us, now_us)], NO_NODE
+            self._move_sessions(now_us, sessions, nodes[0])
+
+    def _check_home(self, now_us: int, home: Home) -> None:
+        """The longest-waiting session retries for all. Congestion closes no connection."""
+        rows, interval_us = self._sessions.rows, self._retry_interval_us
+        overdue = home.sessions[rows[home.sessions, session_row.RETRY_US] <= now_us]
+        if not len(overdue):
+            return
+        session = overdue.item(rows[overdue, session_row.WAITING_US].argmin())
+        since_us, config = rows.item(session, session_row.WAITING_US), self._shared.config
+        max_us = compute_max_retry_us(config, self._load.active_count, self._has_group)
+        if now_us >= max(home.copy_us, 0 if self._has_group else since_us + SINGLE_COPY_DELAY_US):
+            home.copy_us = now_us + max(interval_us, max_us)
+            self._resend_overdue_requests(now_us, session)
+            if self._has_group:  # a running node answers with a redirect
+                self._outbox.add_submit(session, home.node)[submit_row.VIEW] = 0
+        if self.connections and not self.connections.has_connection(session, home.node):
+            max_us = 0
+        if now_us >= (due_us := home.compute_due_us(since_us, 2 * interval_us, max_us)):
+            home.change_count, home.change_us = home.change_count + 1, now_us
+            self._move_sessions(now_us, home.sessions, home.node)
+            due_us = NEVER
+        rows[overdue, session_row.RETRY_US] = min(now_us + interval_us, due_us)
+
+    def _move_sessions(self, now_us: int, sessions: IntArray, home_node: int) -> None:
+        rows, self._tracker.homes[sessions] = self._sessions.rows[sessions], home_node
+        rows[:, session_row.REFUSED_SEQUENCE], rows[:, session_row.HAS_NEW_LEADER] = NEVER, 1
+        self._resume_sending(rows, 0, now_us)
+        rows[:, session_row.RESUME_US], rows[:, session_row.HAS_UNSENT], self._has_unsent = (
+            NEVER,
+            1,
+            True,
+        )
+        self._sessions.rows[sessions] = rows
 
     def _resume_sending(
         self, rows: IntArray, held_count: int | IntArray, resume_us: int | IntArray
@@ -421,13 +463,12 @@ class Router:
         """The earlier copies may be in transit, so a retry offers all but small requests."""
         sessions, tracker, row = self._sessions, self._tracker, self._sessions.rows[session]
         row[session_row.RETRY_US] = self._schedule_retry(self._back_off(now_us, row))
-        row[session_row.REFUSED_SEQUENCE] = NEVER
+        row[session_row.REFUSED_SEQUENCE], target = NEVER, tracker.get_target(session)
         first_index = sessions.get_range(session, session_row.OPEN_COUNT).start
         size_bytes, uploads = sessions.get_size_bytes(first_index), self._get_uploads(session)
         uploads.repeat_requests(
-            tracker.leader, first_index, first_index + max(row.item(session_row.OFFERED_COUNT), 1)
+            target, first_index, first_index + max(row.item(session_row.OFFERED_COUNT), 1)
         )
-        uploads.offer_ahead()
         nodes = [tracker.get_fallback_leader()]
         if now_us >= row[session_row.PAYLOAD_RETRY_US]:
             # Blocks that are committed without this session suggest censorship, which more guards
@@ -444,7 +485,7 @@ class Router:
         else:  # an empty submit still obtains a missed acknowledgement or redirect
             self._outbox.add_submit(session, *tracker.take_rotating_nodes(session, "status"))
         for node in dict.fromkeys(nodes):
-            if node != tracker.leader:
+            if node != target:
                 uploads.repeat_requests(node, first_index, first_index + 1)
 
     def _query_results(self, now_us: int, session: int) -> None:
@@ -466,7 +507,7 @@ class Router:
         if row[session_row.RESULT_QUERY_COUNT] == 0:
             row[session_row.OVERDUE_SEQUENCE] = sessions.get_head_sequence(session)
             row[session_row.RESULT_RETRY_ROUND] = -1
-        nodes = [tracker.leader, *tracker.take_rotating_nodes(session, "results")]
+        nodes = [tracker.get_target(session), *tracker.take_rotating_nodes(session, "results")]
         is_overdue = downloads.record_query(now_us, sequence, nodes)
         if is_overdue and tracker.clock.certified_round > row[session_row.RESULT_RETRY_ROUND]:
             row[session_row.RESULT_QUERY_COUNT] += 1
@@ -478,8 +519,6 @@ class Router:
         """Quadruple the retry interval. Return `now_us` plus its excess over the configured one."""
         backoff_us = 4 * row.item(session_row.BACKOFF_US) + 3 * self._retry_interval_us
         row[session_row.BACKOFF_US] = min(backoff_us, self._compute_max_backoff_us())
-        if self.connections and row[session_row.BACKOFF_US] > RECONNECT_INTERVAL_US:
-            self._reconnect_us = min(self._reconnect_us, now_us + RECONNECT_INTERVAL_US)
         return now_us + int(row[session_row.BACKOFF_US])
 
     def _compute_max_backoff_us(self) -> int:
@@ -487,7 +526,10 @@ class Router:
         return max(max_retry_us - self._retry_interval_us, 0)
 
     def _compute_unsolicited_bytes(self) -> int:
-        return compute_unsolicited_bytes(self._shared.config, self._block_bytes, self._has_group)
+        """Return a session's part, at equal shares."""
+        config = self._shared.config
+        total_bytes = compute_total_unsolicited_bytes(config, self._block_bytes, self._has_group)
+        return max(total_bytes // config.session_count, MIN_UNSOLICITED_BYTES)
 
     def _schedule_retry(self, now_us: int) -> int:
         retry_us = now_us + self._retry_interval_us

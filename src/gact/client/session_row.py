@@ -16,6 +16,7 @@
     AHEAD_COUNT,  # of the open requests, sent to the next baseline leader before its view
     NOMINEE_COUNT,  # likewise, to the nominee for that view
     WAITING_VIEW,  # of the last acknowledgement, or of the first request after it
+    WAITING_US,  # likewise
     RESUME_US,  # NEVER unless sending is suspended
     LINK_FREE_US,  # when the submitted requests have left, at the declared bandwidth
     REFUSED_SEQUENCE,  # the lowest since the last acknowledgement, redirect or retry
@@ -29,7 +30,7 @@
     RESULT_QUERY_COUNT,
     OVERDUE_SEQUENCE,  # the head at the first query for the oldest awaited result
     WIDTH,
-) = range(27)
+) = range(28)
 
 AHEAD_COUNTS = slice(AHEAD_COUNT, NOMINEE_COUNT + 1)
 NOT_OWNED = -1

@@ -5,18 +5,16 @@ from msgspec import Struct
 from gact.client import session_row
 from gact.client.leader_tracker import LeaderTracker
 from gact.client.outbox import Outbox
-from gact.client.pacing import MAX_SUBMIT_BYTES, MIN_UNSOLICITED_BYTES
+from gact.client.pacing import MAX_SUBMIT_BYTES
 from gact.client.session import Sessions
 from gact.client.transfer_progress import COMPARISON_INTERVAL_US, Connections, Progress
 from gact.client.transfer_timer import TransferTimer
-from gact.core.config import MIN_RELAYED_BYTES, NO_NODE
-from gact.core.views import RESERVED_VIEW_PERIOD
+from gact.core.config import MIN_RELAYED_BYTES
 from gact.replication.mempool import submit_row
+from gact.replication.mempool.unsolicited import MIN_UNSOLICITED_BYTES
 from gact.replication.messages.clients import UploadGrant
 from gact.replication.shared import SharedWork
 from gact.state import request_row
-
-_MAX_FAST_ROUND_COUNT = 3  # a longer upload is slow
 
 MAX_UPLOAD_COUNT = 2
 """Uploads in transit to leaders. One that a crashed node never confirms delays no other."""
@@ -24,7 +22,6 @@ MAX_UPLOAD_COUNT = 2
 
 class _Upload(Struct):
     progress: Progress
-    view: int
     size_bytes: int
     deadline_us: int
     last_sequence: int
@@ -51,11 +48,6 @@ class Uploads:
         self._first_upload_us: dict[int, int] = {}  # by node, since that head
         self._size_limits: dict[int, int] = {}  # by node that has refused a request as too large
         self._offered_nodes: set[int] = set()  # by a retry, which entitles each to one upload
-        self._lag_view_count = 0  # the views that passed during the last upload, if it was slow
-        self._target_view = 0  # a reserved one, whose leader can be reached before it leads
-        # A head and a view. Until either passes, the node that has a slow upload will probably
-        # lead before another upload could arrive.
-        self._pause = 0, 0
 
     @property
     def has_transfers(self) -> bool:
@@ -70,16 +62,6 @@ class Uploads:
             self._offered_nodes.add(node)
             self._outbox.add_offer(self._session, node, start, stop)
 
-    def offer_ahead(self) -> None:
-        """An upload that outlasts views arrives too late for the leader that granted it."""
-        own, view = self._get_open_range(), self._tracker.view
-        if not self._lag_view_count or own.start == own.stop:
-            return
-        if self._target_view < view:
-            earliest_view = view + 2 * self._lag_view_count  # two uploads may share the link
-            self._target_view = earliest_view + -earliest_view % RESERVED_VIEW_PERIOD
-        self.repeat_requests(self._get_target_node(), own.start, own.stop)
-
     def handle_grant(
         self, now_us: int, node: int, grant: UploadGrant, connections: Connections | None
     ) -> None:
@@ -90,7 +72,7 @@ class Uploads:
         upload = self._unconfirmed.get(node)
         if node in busy_nodes or (upload and upload.progress.remaining_bytes):
             return  # the upload in transit ends this grant too
-        own, row, is_leader = self._get_open_range(), self._row, node == self._tracker.leader
+        own, row, is_leader = self._get_open_range(), self._row, node == self._get_leader()
         held_count = grant.sequence - self._sessions.get_head_sequence(self._session) - 1
         if node not in self._offered_nodes:  # only a retry sends the leader a request again
             held_count = max(held_count, row.item(session_row.SENT_COUNT))
@@ -110,7 +92,6 @@ class Uploads:
             self._unconfirmed.pop(node, None)
             self._unconfirmed[node] = _Upload(
                 Progress(now_us),
-                self._tracker.view,
                 size_bytes,
                 deadline_us,
                 last_sequence,
@@ -120,6 +101,8 @@ class Uploads:
             link_us = size_bytes * 1_000_000 // self._shared.config.egress_bytes_per_s
             row[session_row.LINK_FREE_US] = max(row[session_row.LINK_FREE_US], now_us) + link_us
         self._outbox.submits[-1][submit_row.ENDS_UPLOAD] = 1
+        if start < stop and not row[session_row.GROUP]:  # it may arrive after that node's view
+            self._outbox.submits[-1][submit_row.FORWARDING] = submit_row.FORWARD
         if is_leader and (start < stop or start == own.stop):
             row[session_row.SENT_COUNT] = stop - own.start
             self._renew_leader_offer()
@@ -129,15 +112,7 @@ class Uploads:
             return
         duration_us = now_us - upload.progress.start_us
         self._timer.record_completion(upload.size_bytes, duration_us)
-        is_slow = duration_us > _MAX_FAST_ROUND_COUNT * self._shared.config.round_interval_us
-        self._lag_view_count = self._tracker.view - upload.view if is_slow else 0
-        head_sequence = self._sessions.get_head_sequence(self._session)
-        is_useful = upload.last_sequence > head_sequence and not upload.is_suspect
-        count = self._shared.config.node_count
-        if is_useful and self._lag_view_count + RESERVED_VIEW_PERIOD >= count:
-            self._pause = head_sequence, self._tracker.view + count * (self._lag_view_count > 1)
-        self.offer_ahead()
-        if node != self._tracker.leader:  # the leader's grant may have been declined
+        if node != self._get_leader():  # the leader's grant may have been declined
             self._renew_leader_offer()
 
     def check_transfers(self, now_us: int, connections: Connections) -> dict[int, bool]:
@@ -191,10 +166,8 @@ class Uploads:
     def _get_open_range(self) -> slice:
         return self._sessions.get_range(self._session, session_row.OPEN_COUNT)
 
-    def _get_target_node(self) -> int:
-        if self._target_view < self._tracker.view:
-            return NO_NODE
-        return self._shared.schedule.get_baseline_leader(self._target_view)
+    def _get_leader(self) -> int:
+        return self._tracker.get_target(self._session)
 
     def _is_suspect(self, now_us: int, node: int) -> bool:
         if (sequence := self._sessions.get_head_sequence(self._session)) != self._head_sequence:
@@ -221,19 +194,11 @@ class Uploads:
 
     def _get_upload_limit(self, now_us: int, node: int) -> int:
         """Return how many uploads may be in transit together with one to `node`, including it."""
-        sequence, end_view = self._pause
-        is_head_equal = sequence == self._sessions.get_head_sequence(self._session)
-        if is_head_equal and self._tracker.view < end_view:
-            return 0
         progresses = [item.progress for item in self._unconfirmed.values() if not item.is_suspect]
         if times_us := [item.comparison_us for item in progresses if item.is_advancing(now_us)]:
-            is_compared = node == self._tracker.leader and now_us >= max(times_us)
+            is_compared = node == self._get_leader() and now_us >= max(times_us)
             return len(progresses) + 1 if is_compared else 0
-        if node in self._offered_nodes and node == self._get_target_node():
-            return MAX_UPLOAD_COUNT
-        if node == self._tracker.leader:
-            return 1 if self._lag_view_count > 1 else MAX_UPLOAD_COUNT
-        return int(node in self._offered_nodes and not self._lag_view_count)
+        return MAX_UPLOAD_COUNT if node == self._get_leader() else int(node in self._offered_nodes)
 
     def _send_requests(self, node: int, start: int, end: int, max_bytes: int) -> tuple[int, int]:
         """Return the index after the last sent request, and the sent bytes."""

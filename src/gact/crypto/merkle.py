@@ -1,7 +1,6 @@
 """Merkle trees over one leaf per session, so that a reply's size is logarithmic in the sessions."""
 
 from collections.abc import Sequence
-from functools import lru_cache
 
 from gact.crypto.hashing import DIGEST_BYTES, ZERO_DIGEST, hash_fields
 
@@ -29,7 +28,7 @@ class MerkleTree:
 def compute_root(leaf: bytes, index: int, path: Sequence[bytes]) -> bytes | None:
     """Return the root of the tree in which `leaf` is at `index` with the siblings in `path`."""
     for sibling in path:
-        if len(sibling) != DIGEST_BYTES:  # unverified, and the cache would retain it
+        if len(sibling) != DIGEST_BYTES:
             return None
         leaf = _hash_children(sibling, leaf) if index & 1 else _hash_children(leaf, sibling)
         index >>= 1
@@ -41,8 +40,6 @@ def compute_common_root(
 ) -> bytes | None:
     """`nodes` are leaves by ascending index. `siblings` are those that they lack, by level."""
     unused = list(reversed(siblings))
-    if any(len(sibling) != DIGEST_BYTES for sibling in unused):
-        return None
     for _ in range(level_count):
         missing = [index ^ 1 for index in nodes if index ^ 1 not in nodes]
         if len(missing) > len(unused):
@@ -53,6 +50,5 @@ def compute_common_root(
     return None if unused or list(nodes) != [0] else nodes[0]
 
 
-@lru_cache(256)  # the paths of one tree overlap, and a leader builds its tree twice
 def _hash_children(left: bytes, right: bytes) -> bytes:
     return hash_fields("merkle", left, right)

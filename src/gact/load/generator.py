@@ -7,6 +7,7 @@ from gact.client.router import Router
 from gact.client.session import SessionConflictError, Sessions
 from gact.core.environment import NEVER, Signer
 from gact.crypto.hashing import hash_fields
+from gact.load.homes import assign_homes
 from gact.load.meter import MeteredEvidenceWriter
 from gact.load.offers import Offers
 from gact.load.window import compute_window
@@ -37,17 +38,19 @@ class LoadGenerator:
         shard = shard or range(load.session_count)
         regions = {session: population.session_regions[session] for session in shard}
         signers = {session: get_signer(config.node_count + session) for session in regions}
-        # The sessions of a region share their replies. Joining a group takes all sessions' keys.
+        # The sessions of a region or a home share replies. Joining a group takes all their keys.
         statement = hash_fields("reply-group", config.cluster_id)
         secret = hash_fields("reply-group", [item.sign(statement) for item in signers.values()])
         groups = {key: 1 + int.from_bytes(secret[:7]) + region for key, region in regions.items()}
+        for index, home in enumerate(homes := assign_homes(spec, shard)):
+            groups |= dict.fromkeys(home.sessions.tolist(), 1 + int.from_bytes(secret[:7]) + index)
         self._sessions = Sessions(shared, signers, groups)
         windows = {
             item: compute_window(spec, config, population.session_shares[item]) for item in shard
         }
         timeout_us, retry_interval_us = load.timeout_ms * 1_000, load.retry_interval_ms * 1_000
         self._offers = Offers(workload, windows, timeout_us, self._evidence.handle_expiry)
-        self._router = Router(shared, self._sessions, self._evidence, retry_interval_us)
+        self._router = Router(shared, self._sessions, self._evidence, retry_interval_us, homes)
         self.deadline_us = self._offers.next_due_us
 
     @property

@@ -12,11 +12,15 @@ from gact.load.population import build_population
 from gact.spec.experiment import ExperimentSpec
 
 MAX_REQUEST_RATE_PER_S = 1_600
-"""Of one process. It then uses about a third of a core, which leaves time for each new leader."""
+"""Of one process. It then uses about a third of a core."""
 
-MAX_CONNECTION_COUNT = 16_000
-SESSION_CONNECTION_COUNT = 48
-"""A session's connections close when they are idle, so it has at most about this many."""
+MIN_HOME_SESSION_COUNT = 256
+"""From this many on, a new leader would spend much of its view on a submit from each."""
+
+
+def has_homes(spec: ExperimentSpec) -> bool:
+    """Return whether the sessions upload to home nodes, and not to each leader."""
+    return spec.load.session_count >= MIN_HOME_SESSION_COUNT
 
 
 def list_shards(spec: ExperimentSpec) -> list[range]:
@@ -27,11 +31,8 @@ def list_shards(spec: ExperimentSpec) -> list[range]:
     peak_rate_per_s = load.rate_per_s * max(load.list_rate_segments(spec.duration_s)[1])
     # A session signs a request in each interval in which a command arrives.
     rates_per_s = -np.expm1(-peak_rate_per_s * interval_s * np.array(shares)) / interval_s
-    connection_count = min(spec.cluster.node_count, SESSION_CONNECTION_COUNT)
-    costs = np.maximum(
-        rates_per_s / MAX_REQUEST_RATE_PER_S, connection_count / MAX_CONNECTION_COUNT
-    ).cumsum()
-    count = ceil(costs[-1])
+    costs = rates_per_s.cumsum()
+    count = max(ceil(costs[-1] / MAX_REQUEST_RATE_PER_S), 1)
     starts = costs.searchsorted(costs[-1] * np.arange(count) / count).tolist()
     return [range(*bounds) for bounds in pairwise(sorted({*starts, load.session_count}))]
 

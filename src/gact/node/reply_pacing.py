@@ -23,6 +23,7 @@ REDIRECT_BYTES = 400
 STALLED_BYTES_PER_S = 32 << 10
 """The link may be slower than declared, so a stall of consensus lowers the budget to this."""
 
+MIN_BYTES_PER_S = 1 << 10  # it halves down to this while the stall lasts
 GROWTH_DIVISOR = 4  # each block raises a lowered budget by this part
 
 RANK_COUNT = 4
@@ -104,7 +105,10 @@ class ReplyPacer:
             bytes_per_s += bytes_per_s * max(self._height - rate.height, 0) // GROWTH_DIVISOR
             height_us = now_us
         elif now_us - height_us > self._stall_us:
-            bytes_per_s = STALLED_BYTES_PER_S
+            halving_count = (now_us - height_us) // self._stall_us - 1
+            bytes_per_s = min(
+                bytes_per_s, max(STALLED_BYTES_PER_S >> halving_count, MIN_BYTES_PER_S)
+            )
         self._bytes_per_s = min(self._bytes_per_s, bytes_per_s)
         self._environment.store_slot(_RATE, _Rate(self._bytes_per_s, self._height, height_us))
 

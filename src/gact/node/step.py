@@ -20,6 +20,7 @@ from gact.guard.records import Mode
 from gact.node.client_service import PUBLISHING_VIEW, ClientService
 from gact.node.inputs import Input, Start, Submissions, TimerExpiry
 from gact.node.interface import NodeStatus
+from gact.replication.messages.clients import Forward, ForwardGrant
 from gact.replication.observation import join_observation
 from gact.replication.replica import Replica, ReplicaState, create_replica_state
 from gact.replication.shared import SharedWork
@@ -93,6 +94,8 @@ class CorrectLogic:
             debts_ms = None if event.nonce is None else event.recovered.counters
             environment.call_routine(_GUARD, self._start_guard, debts_ms, ())
             shared.protocol.start_replica(replica, event.recovered, event.nonce)
+        elif isinstance(event, Forward | ForwardGrant):
+            ClientService(shared, previous, environment, effects).handle_forward(event)
         next_fields = astuple(replica)[_STATE_FIELDS]
         if mode == state.mode and all(map(is_, next_fields, fields)):
             return state, effects

@@ -7,8 +7,9 @@
     ACKNOWLEDGED_SEQUENCE,
     REPORTED_SEQUENCE,  # results up to here were sent, or certified before the subscription
     GROUP,
+    FORWARDING,  # as in a submit; 0 without a subscription
     WIDTH,
-) = range(7)
+) = range(8)
 
 REPLY_WIDTH = 5
 """What is due to a session: its group, itself, whether its head is due, the first sequence whose

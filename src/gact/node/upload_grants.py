@@ -1,4 +1,4 @@
-"""Shares a node's incoming link among the sessions that offer requests.
+"""Shares a node's incoming link among the sessions, and the forwarding nodes, that offer requests.
 
 Sessions cannot see each other's traffic, and votes wait behind it. So the node lets only a few
 blocks' worth of requests be in transit, and grants more as they arrive.
@@ -11,12 +11,20 @@ from msgspec import Struct
 
 from gact.arrays import IntArray
 from gact.core.config import ClusterConfig
+from gact.core.effects import Effect, Send
 from gact.core.environment import NEVER, Environment, Slot
 from gact.core.local import read_exact
 from gact.core.local_parameters import WINDOW_BYTES
 from gact.replication.mempool import submit_row
 from gact.replication.mempool.requests import Mempool, load_mempool
-from gact.replication.messages.clients import Refusal, SessionReply, UploadGrant, UploadReceipt
+from gact.replication.messages.clients import (
+    Forward,
+    ForwardGrant,
+    Refusal,
+    SessionReply,
+    UploadGrant,
+    UploadReceipt,
+)
 from gact.replication.replica import ReplicaState
 from gact.state import head_row
 from gact.state.heads import view_heads
@@ -47,7 +55,7 @@ class _Grant(Struct, frozen=True):
 
 
 class _Uploads(Struct):
-    """Each table is by session. A stored instance is never changed."""
+    """The keys are sessions, or ~node of a forwarding node. A stored instance is never changed."""
 
     last_sequences: IntArray  # the node had all requests up to this one after the last upload
     offers: dict[int, _Offer] = {}  # those without a grant, oldest first
@@ -67,38 +75,63 @@ _UPLOADS: Slot[_Uploads | None] = Slot("uploads", None)
 
 def answer_offers(
     config: ClusterConfig, replica: ReplicaState, environment: Environment, submits: IntArray
-) -> list[SessionReply]:
+) -> list[Effect]:
     """One of `submits` offers or ends an upload. The mempool has admitted their requests."""
-    selected = [
-        submit
+    uploads, mempool = _load_uploads(config, replica, environment), load_mempool(environment)
+    replies = [
+        Send(config.node_count + reply.session, reply)
         for submit in submits.tolist()
         if submit[submit_row.OFFERED_SEQUENCE] or submit[submit_row.ENDS_UPLOAD]
+        for reply in _record_submit(config, replica, mempool, uploads, submit)
     ]
-    return _update_uploads(config, replica, environment, selected)
+    return [*replies, *_store_uploads(config, replica, environment, uploads)]
+
+
+def answer_forward(
+    config: ClusterConfig,
+    replica: ReplicaState,
+    environment: Environment,
+    node: int,
+    message: Forward,
+) -> list[Effect]:
+    """`message` offers or ends an upload. Its sender repeats an offer at each new tip."""
+    uploads, view = _load_uploads(config, replica, environment), replica.entry.view
+    if message.ends_upload and uploads.grants.pop(~node, None):
+        uploads.demoted_views[~node] = view + 1
+    if message.offered_bytes > 0 and ~node not in uploads.grants:
+        max_bytes = min(max(message.max_offered_bytes, 1), config.max_request_bytes)
+        size_bytes = min(message.offered_bytes, config.max_block_bytes)
+        uploads.offers[~node] = _Offer(0, size_bytes, max_bytes, 0, view)
+    return _store_uploads(config, replica, environment, uploads)
 
 
 def renew_grants(
     config: ClusterConfig, replica: ReplicaState, environment: Environment
-) -> list[SessionReply]:
+) -> list[Effect]:
     """Call this at a new tip. No timer is needed, because waiting sessions repeat their offers."""
-    stored = environment.load_slot(_UPLOADS)
-    return _update_uploads(config, replica, environment, []) if stored and stored.offers else []
+    if not (stored := environment.load_slot(_UPLOADS)) or not stored.offers:
+        return []
+    return _store_uploads(config, replica, environment, _load_uploads(config, replica, environment))
 
 
-def _update_uploads(
-    config: ClusterConfig, replica: ReplicaState, environment: Environment, submits: list[list[int]]
-) -> list[SessionReply]:
+def _load_uploads(
+    config: ClusterConfig, replica: ReplicaState, environment: Environment
+) -> _Uploads:
     stored = environment.load_slot(_UPLOADS) or _Uploads(np.zeros(config.session_count, np.int64))
-    uploads, mempool = stored.copy_tables(), load_mempool(environment)
-    now_us = read_exact(environment.now_us)
-    _expire_grants(config, replica, uploads, now_us)
-    replies: list[SessionReply] = []
-    for submit in submits:
-        replies += _record_submit(config, replica, mempool, uploads, submit)
+    uploads = stored.copy_tables()
+    _expire_grants(config, replica, uploads, read_exact(environment.now_us))
+    return uploads
+
+
+def _store_uploads(
+    config: ClusterConfig, replica: ReplicaState, environment: Environment, uploads: _Uploads
+) -> list[Effect]:
+    """Return the grants that are now possible."""
     window_bytes = min(read_exact(environment[WINDOW_BYTES]), config.max_block_bytes)
-    replies += _issue_grants(config, replica, mempool, uploads, window_bytes, now_us)
+    inputs = load_mempool(environment), uploads, window_bytes, read_exact(environment.now_us)
+    grants: list[Effect] = [*_issue_grants(config, replica, *inputs)]
     environment.store_slot(_UPLOADS, uploads)
-    return replies
+    return grants
 
 
 def _expire_grants(
@@ -156,7 +189,7 @@ def _issue_grants(
     uploads: _Uploads,
     window_bytes: int,
     now_us: int,
-) -> Iterator[UploadGrant]:
+) -> Iterator[Send]:
     """The session that has waited longest goes first. One request may exceed the limit.
 
     The node holds uploads for one view's blocks, so they stop while its link delays the blocks.
@@ -202,4 +235,8 @@ def _issue_grants(
                 overtaking_bytes += size_bytes
             else:
                 count, granted_bytes = count + 1, granted_bytes + size_bytes
-            yield UploadGrant(session, offer.first_sequence, size_bytes)
+            if session < 0:
+                yield Send(~session, ForwardGrant(size_bytes))
+            else:
+                grant = UploadGrant(session, offer.first_sequence, size_bytes)
+                yield Send(config.node_count + session, grant)

@@ -92,7 +92,8 @@ class BlockValidator:
 
     def __init__(self, config: ClusterConfig, scheme: SignatureScheme) -> None:
         self._config = config
-        self._verifier = RequestVerifier(config, scheme)
+        self._last_tree = b"", b""
+        self.request_verifier = RequestVerifier(config, scheme)
         self.content = create_content_scheme(scheme.content_hash, config.cluster_id)
         self.genesis = self._build_genesis()
 
@@ -151,11 +152,11 @@ class BlockValidator:
     def find_forged_request(self, requests: RequestTable, indexes: IntArray) -> int:
         """Return the first of `indexes` whose signature is invalid, or -1."""
         return self.content.find_forged_request(
-            requests, indexes, self._verifier.find_forged_request
+            requests, indexes, self.request_verifier.find_forged_request
         )
 
     def is_signed_request(self, request: Request) -> bool:
-        return self._verifier.find_forged_request([request]) < 0
+        return self.request_verifier.find_forged_request([request]) < 0
 
     def validate_block(self, proposal: Proposal, parent: Block) -> Block | None:
         """Check a proposal, whose header and payload digest are verified, against its parent."""
@@ -205,7 +206,10 @@ class BlockValidator:
         return summary.is_chained and self.find_forged_request(requests, summary.last_indexes) < 0
 
     def _build_sessions_tree(self, head_rows: bytes) -> bytes:
-        return self.content.build_tree(self.content.hash_heads(head_rows))
+        """A leader builds the same tree for its header and for its block."""
+        if head_rows != self._last_tree[0]:
+            self._last_tree = head_rows, self.content.build_tree(self.content.hash_heads(head_rows))
+        return self._last_tree[1]
 
     def _create_anchor(self, header: Header, head_rows: bytes, state: State) -> ExecutedBlock:
         block, _ = self.create_block(Proposal(header, ()), head_rows)

@@ -1,7 +1,7 @@
 """Columnar commands, and the signed requests in which a session sends them."""
 
 from collections.abc import Sequence
-from functools import cached_property, lru_cache
+from functools import cached_property
 
 from msgspec import Struct
 
@@ -75,7 +75,6 @@ def hash_payload(requests: Sequence[Request]) -> bytes:
     return hash_fields("payload", [(request.digest, request.signature) for request in requests])
 
 
-@lru_cache(128)  # the proposer, the validator and the client hash the same head
 def hash_session_head(session: int, head: SessionHead) -> bytes:
     """Return the session's leaf in the Merkle tree under `Header.sessions_root`."""
     return hash_fields("head", session, head)

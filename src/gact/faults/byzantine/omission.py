@@ -5,6 +5,7 @@ from collections.abc import Sequence
 import numpy as np
 from msgspec.structs import replace
 
+from gact.arrays import BoolArray, IntArray
 from gact.core.effects import Broadcast, Effect, Multicast, Send, Transmission
 from gact.core.environment import NEVER, Timer
 from gact.core.local import get_maximum, look_up, read_exact
@@ -13,11 +14,13 @@ from gact.node.inputs import Input, Submissions
 from gact.replication.effects import Resend
 from gact.replication.mempool import submit_row
 from gact.replication.messages.blocks import Header, Proposal
+from gact.replication.messages.clients import Forward
 from gact.replication.messages.payloads import PayloadResponse, Piece
 from gact.replication.messages.sync import ChunkResponse, SyncResponse
 from gact.replication.payloads.dissemination import FETCH_TIMER
 from gact.replication.payloads.piece_collections import OWN_PIECES
 from gact.replication.sync.catch_up import DOWNLOAD_TIMER
+from gact.state import request_row
 
 
 class SilentNode(Behavior):
@@ -44,7 +47,7 @@ class SilentNode(Behavior):
 class CensoringNode(Behavior):
     """Drops the requests of `sessions` with no `Refusal`, or with `delay_ms` accepts them late."""
 
-    incoming_types, outgoing_types = (Submissions,), ()
+    incoming_types, outgoing_types = (Submissions, Forward), ()
 
     def prepare_behavior(self) -> None:
         self._release_timer = Timer("held_submission")
@@ -53,26 +56,41 @@ class CensoringNode(Behavior):
         effects = super().wrap_step(attack, step_inner, event)
         environment, timer = attack.environment, self._release_timer
         while attack.behaviors[self] and environment.now_us >= environment[timer]:
-            (_, submissions), *held = attack.behaviors[self]
+            (_, late), *held = attack.behaviors[self]
             attack.behaviors[self] = tuple(held) or None
             environment[timer] = held[0][0] if held else NEVER
-            effects = [*effects, *step_inner(submissions)]
+            effects = [*effects, *step_inner(late)]
         return effects
 
     def rewrite_incoming(self, attack: Attack, event: Input) -> Input:
+        if isinstance(event, Forward):
+            content = self.logic.shared.validator.content
+            requests = content.tabulate_requests(event.requests)
+            is_censored = self._mark_censored(requests.rows[:, request_row.SESSION])
+            if not is_censored.any():
+                return event
+            late, kept = (
+                content.export_requests(requests.select_rows(np.flatnonzero(is_selected)))
+                for is_selected in (is_censored, ~is_censored)
+            )
+            self._hold_input(attack, Forward(late))
+            return replace(event, requests=kept)
         if not isinstance(event, Submissions):
             return event
-        is_censored = np.array(
-            [item in self.spec.sessions for item in event.sessions.tolist()], bool
-        )
+        is_censored = self._mark_censored(event.sessions)
         if not event.submits[is_censored, submit_row.REQUEST_COUNT].any():
             return event
+        self._hold_input(attack, event.select_submits(is_censored))
+        return event.remove_requests(is_censored)
+
+    def _mark_censored(self, sessions: IntArray) -> BoolArray:
+        return np.array([item in self.spec.sessions for item in sessions.tolist()], bool)
+
+    def _hold_input(self, attack: Attack, late: Input) -> None:
         if self.spec.delay_ms is not None:
             due_us = read_exact(attack.environment.now_us) + round(1000 * self.spec.delay_ms)
-            late = event.select_submits(is_censored)
             held = attack.behaviors[self] = (*(attack.behaviors[self] or ()), (due_us, late))
             attack.environment[self._release_timer] = held[0][0]
-        return event.remove_requests(is_censored)
 
 
 class SelectiveSender(Behavior):

@@ -18,11 +18,15 @@
     ENDS_UPLOAD,
     KNOWN_ACTIVE_COUNT,
     IS_CONTINUATION,
+    FORWARDING,
     WIDTH,
-) = range(18)
+) = range(19)
 
-AHEAD = 2  # the value of IS_CONTINUATION in a submit to the next leader
+# The values of FORWARDING, other than 0.
+FORWARD = 1  # the node passes the session's requests on to the leaders
+HOME = 2  # it does so, and the session needs no redirects
 
 # Flags of several submits.
 HAS_QUERIES = 1  # one names an overdue result
 HAS_OFFERS = 2  # one offers or ends an upload
+HAS_FORWARDING = 4

@@ -44,7 +44,23 @@ class Submit(WireStruct, frozen=True, tag=16):
     waiting_view: int = 0  # in which the session began to wait for its next acknowledgement
     ends_upload: int = 0  # 1: the last message in answer to an `UploadGrant`
     known_active_count: int = 0  # by a recent `LoadNotice`; a node that counts more sends another
-    is_continuation: int = 0  # it only streams requests: 1 to the leader, 2 ahead to the next one
+    is_continuation: int = 0  # 1: it only streams requests to the leader, or ahead to the next one
+    forwarding: int = 0  # 1: the node is to forward the requests; 2: it is the session's home too
+
+
+class Forward(WireStruct, frozen=True, tag=46):
+    """Requests that a node holds for its sessions, by session and sequence, for a leader."""
+
+    requests: Annotated[tuple[Request, ...], Meta(max_length=MAX_SUBMIT_REQUEST_COUNT)]
+    offered_bytes: int = 0  # of the sender's further requests, which need a `ForwardGrant`
+    max_offered_bytes: int = 0  # of one request
+    ends_upload: bool = False  # it is the last message in answer to a grant
+
+
+class ForwardGrant(WireStruct, frozen=True, tag=47):
+    """The node may forward `size_bytes` of the requests that it has offered, and at least one."""
+
+    size_bytes: int
 
 
 class Acknowledgement(WireStruct, frozen=True, tag=17):

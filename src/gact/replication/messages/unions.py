@@ -1,7 +1,7 @@
 """The unions of messages that runtimes decode."""
 
 from gact.replication.messages.blocks import AnyHeader, Certificates, Proposal
-from gact.replication.messages.clients import Reply, Submit
+from gact.replication.messages.clients import Forward, ForwardGrant, Reply, Submit
 from gact.replication.messages.encoding import WireStruct
 from gact.replication.messages.finalization import Finalization, FinalizeQuery, FinalizeVote
 from gact.replication.messages.launcher import TimeZero
@@ -74,6 +74,8 @@ PeerMessage = (
     | FinalizeVote
     | FinalizeQuery
     | Finalization
+    | Forward
+    | ForwardGrant
 )
 
 

@@ -7,7 +7,7 @@ from pathlib import Path
 import psutil
 
 from gact.errors import RunError
-from gact.load.shards import MAX_CONNECTION_COUNT, SESSION_CONNECTION_COUNT
+from gact.load.shards import has_homes
 from gact.spec.experiment import ExperimentSpec
 from gact.system import measure_free_bytes
 
@@ -15,6 +15,8 @@ from gact.system import measure_free_bytes
 _NODE_MEMORY_BYTES = 30 << 20
 _NODE_DISK_BYTES = 30 << 20
 _SPARE_DESCRIPTOR_COUNT = 64
+_SESSION_DESCRIPTOR_COUNT = 48
+_HOME_DESCRIPTOR_COUNT = 4  # of a session with a home node
 
 
 def check_host_limits(
@@ -47,8 +49,8 @@ def raise_descriptor_limit(spec: ExperimentSpec) -> None:
     session_count = spec.load.session_count
     member_count = spec.cluster.node_count + session_count
     route_count = member_count + spec.cluster.node_count
-    load_count = session_count * min(spec.cluster.node_count, SESSION_CONNECTION_COUNT)
-    load_count = min(load_count, MAX_CONNECTION_COUNT + SESSION_CONNECTION_COUNT)
+    connection_count = _HOME_DESCRIPTOR_COUNT if has_homes(spec) else _SESSION_DESCRIPTOR_COUNT
+    load_count = session_count * min(spec.cluster.node_count, connection_count)
     required_count = max(2 * route_count, load_count) + _SPARE_DESCRIPTOR_COUNT
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     if hard_limit < required_count:

@@ -6,7 +6,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from gact.replication.messages.blocks import Proposal
-from gact.replication.messages.clients import Submit
+from gact.replication.messages.clients import Forward, Submit
 from gact.replication.messages.payloads import PayloadResponse, Piece
 from gact.replication.messages.sync import ChunkResponse, SyncResponse
 from gact.replication.messages.unions import Encapsulated, Message
@@ -33,6 +33,9 @@ class ContentMapper(ABC):
     def map_submit(self, submit: Submit) -> Submit: ...
 
     @abstractmethod
+    def map_forward(self, forward: Forward) -> Forward: ...
+
+    @abstractmethod
     def map_chunk(self, chunk: bytes) -> bytes: ...
 
     def map_message(self, message: Message) -> Message:
@@ -44,6 +47,8 @@ class ContentMapper(ABC):
                 return self.map_piece(message)
             case Submit():
                 return self.map_submit(message)
+            case Forward():
+                return self.map_forward(message)
             case PayloadResponse():
                 return replace(message, proposal=self.map_proposal(message.proposal))
             case SyncResponse():

@@ -16,7 +16,7 @@ from gact.durable_files import write_durably
 from gact.guard.hints import ReceivedHint, encode_hint_record
 from gact.replication.blocks import BlockValidator
 from gact.replication.messages.blocks import Proposal
-from gact.replication.messages.clients import Submit
+from gact.replication.messages.clients import Forward, Submit
 from gact.replication.messages.payloads import Piece
 from gact.replication.payloads.piece_sender import PIECE_ORIGINS
 from gact.replication.records import RecoveredState
@@ -62,7 +62,7 @@ class InputRecorder:
         self._node = node
         self._validator = validator
         self._append = append
-        self._remover = _ContentRemover(run_directory)
+        self._remover = _ContentRemover(run_directory, validator)
         self._known_payloads: dict[bytes, None] = {}
         self._appended_bytes = 0
 
@@ -162,8 +162,8 @@ class InputRecorder:
 
 
 class _ContentRemover(ContentMapper):
-    def __init__(self, run_directory: Path) -> None:
-        self._run_directory = run_directory
+    def __init__(self, run_directory: Path, validator: BlockValidator) -> None:
+        self._run_directory, self._verifier = run_directory, validator.request_verifier
         self._digests: list[bytes] = []
         self._proposals: dict[bytes, Proposal] = {}
 
@@ -188,10 +188,16 @@ class _ContentRemover(ContentMapper):
         return replace(piece, data=bytes([index]))
 
     def map_submit(self, submit: Submit) -> Submit:
-        requests = tuple(
-            replace(request, commands=GENERATED_COMMANDS) for request in submit.requests
-        )
-        return replace(submit, requests=requests)
+        return replace(submit, requests=_remove_commands(submit.requests))
+
+    def map_forward(self, forward: Forward) -> Forward:
+        """Only a request that its session has signed is a generated one."""
+        requests = forward.requests
+        if any(item.session < 0 for item in requests):
+            return forward
+        if self._verifier.find_forged_request(list(requests)) >= 0:
+            return forward
+        return replace(forward, requests=_remove_commands(requests))
 
     def map_chunk(self, chunk: bytes) -> bytes:
         digest = hash_bytes(chunk)
@@ -201,3 +207,7 @@ class _ContentRemover(ContentMapper):
             path.parent.mkdir(exist_ok=True)
             write_durably(path, chunk)
         return b""
+
+
+def _remove_commands(requests: tuple[Request, ...]) -> tuple[Request, ...]:
+    return tuple([replace(request, commands=GENERATED_COMMANDS) for request in requests])

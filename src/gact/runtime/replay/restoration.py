@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from gact.crypto.hashing import hash_bytes
 from gact.replication.messages.blocks import Proposal
-from gact.replication.messages.clients import Submit
+from gact.replication.messages.clients import Forward, Submit
 from gact.replication.messages.payloads import Piece
 from gact.replication.messages.unions import Message
 from gact.replication.payloads.coders import split_requests
@@ -68,6 +68,9 @@ class InputRestorer(ContentMapper):
 
     def map_submit(self, submit: Submit) -> Submit:
         return replace(submit, requests=self._restore_requests(submit.requests))
+
+    def map_forward(self, forward: Forward) -> Forward:
+        return replace(forward, requests=self._restore_requests(forward.requests))
 
     def map_chunk(self, chunk: bytes) -> bytes:
         return self._get_chunk(next(self._digests))

@@ -47,7 +47,6 @@ def describe_messages(
     receive_us: float,
     bytes_per_us: float,
     verify_us: float,
-    ahead_verify_us: float,
     min_wait_us: int,
     max_waits_us: IntArray,
     rows: IntArray,
@@ -58,8 +57,7 @@ def describe_messages(
         size_bytes = frame_bytes + submits[submit + submit_row.SIZE_BYTES]
         request_count = submits[submit + submit_row.REQUEST_COUNT]
         is_continuation = submits[submit + submit_row.IS_CONTINUATION]
-        request_us = ahead_verify_us if is_continuation == submit_row.AHEAD else verify_us
-        cost_us = receive_us + size_bytes / bytes_per_us + request_count * request_us
+        cost_us = receive_us + size_bytes / bytes_per_us + request_count * verify_us
         rows[row] = node_count + submits[submit + submit_row.SESSION]
         rows[row + 1], rows[row + 2] = submits[submit + submit_row.NODE], object_ids[index]
         rows[row + 4], rows[row + 5] = size_bytes, int(np.rint(cost_us))

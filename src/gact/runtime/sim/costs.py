@@ -11,7 +11,7 @@ from msgspec.msgpack import encode
 from gact.core.config import ClusterConfig
 from gact.crypto.scheme import MIN_PARALLEL_COUNT, SignatureScheme
 from gact.replication.messages.blocks import Certificates, Header, Proposal
-from gact.replication.messages.clients import Acknowledgement, ReadResults, Redirect
+from gact.replication.messages.clients import Acknowledgement, Forward, ReadResults, Redirect
 from gact.replication.messages.finalization import Finalization, FinalizeQuery, FinalizeVote
 from gact.replication.messages.payloads import PayloadQuery, PayloadResponse, Piece, PieceQuery
 from gact.replication.messages.restart import RestartAnswer, RestartQuery
@@ -107,6 +107,9 @@ class CostModel:
             case Piece():  # the receiver's check of its signature is metered
                 size_bytes = self._count_header_bytes(message.header) + 80 + len(message.data)
                 return self._measure_payload(size_bytes, 0)
+            case Forward():
+                size_bytes = FRAME_BYTES + _sum_sizes(message.requests)
+                return self._measure_payload(size_bytes, len(message.requests))
             case Acknowledgement():
                 size_bytes = self._certificate_bytes + len(message.heads) + len(message.paths)
                 return self._measure_payload(self._header_bytes + size_bytes, 0)
@@ -136,14 +139,9 @@ class CostModel:
         _, cost_us = self._measure_payload(size_bytes, _count_sessions(proposal.requests))
         return cost_us, round(size_bytes / bytes_per_us)
 
-    def list_submit_rates(self, config: ClusterConfig) -> tuple[float, float, float, float]:
-        """Return `payload_rates` for submits, and the time per signature of one that goes ahead.
-
-        A node checks all sessions' requests together, and each once. Those that go ahead are
-        charged with the current leader's blocks, except for the last round's.
-        """
-        verify_us = self._compute_verify_us(config.session_count)
-        return *self.payload_rates[:2], verify_us, verify_us / config.views.round_count
+    def list_submit_rates(self, config: ClusterConfig) -> tuple[float, float, float]:
+        """Return `payload_rates` for submits. A node checks those of all sessions together."""
+        return *self.payload_rates[:2], self._compute_verify_us(config.session_count)
 
     def _compute_verify_us(self, signature_count: int) -> float:
         """Return the elapsed time per signature."""
@@ -158,6 +156,12 @@ class CostModel:
         verify_us = self._compute_verify_us(signature_count)
         cost_us = receive_us + size_bytes / bytes_per_us + signature_count * verify_us
         return size_bytes, round(cost_us)
+
+
+def _sum_sizes(requests: Sequence[Request]) -> int:
+    if isinstance(requests, RequestTable):
+        return requests.sum_column(request_row.SIZE_BYTES)
+    return sum(request.size_bytes for request in requests)
 
 
 def _count_sessions(requests: Sequence[Request]) -> int:

@@ -20,7 +20,7 @@ from gact.evidence.entries import (
 from gact.guard.records import Decision
 from gact.replication.effects import Commit, ModelledDecoding, Resend, SaveCheckpoint
 from gact.replication.messages.blocks import Proposal
-from gact.replication.messages.clients import Reply
+from gact.replication.messages.clients import Forward, Reply
 from gact.replication.messages.payloads import Piece
 from gact.replication.messages.sync import ChunkResponse
 from gact.replication.messages.unions import FetchQuery, Message, ShareMessage
@@ -35,7 +35,8 @@ from gact.trace import conversion
 from gact.transport.egress import BULK_TYPES
 
 _MAX_LISTED_DESTINATION_COUNT = 12
-_UNSHARED_TYPES = frozenset({ChunkResponse, *Reply.__args__})  # no two senders build equal ones
+# No two senders build equal ones.
+_UNSHARED_TYPES = frozenset({ChunkResponse, Forward, *Reply.__args__})
 _SHARE_TYPES = frozenset(ShareMessage.__args__)
 _ADDRESS_RADIX = 1 << layout.ADDRESS_BITS
 

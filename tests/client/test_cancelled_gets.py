@@ -2,9 +2,9 @@
 
 from concurrent.futures import Future
 
-import pytest
-
-from gact.client.command_queue import PendingCommand
+from gact.client.pending_command import PendingCommand
+from gact.replication.messages.clients import ReadResults, ResultNotice
+from tests.support.client_network import ClientNetwork, add_command
 from tests.support.limited_network import LimitedNetwork
 
 TASK_COUNT = 8
@@ -55,6 +55,23 @@ def test_small_gets_are_answered_while_large_gets_are_awaited():
     assert run_small_gets(cancel_after_s=float("inf")) == [b"value"] * SMALL_GET_COUNT
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="unused results saturate the link")
 def test_small_gets_are_answered_while_large_gets_are_repeatedly_cancelled():
     assert run_small_gets(cancel_after_s=1) == [b"value"] * SMALL_GET_COUNT
+
+
+def test_false_notices_repeat_a_get_at_most_three_times_and_it_sees_the_earlier_put():
+    network = ClientNetwork()
+    queue = network.attach_queue()
+    network.execute_command(queue, b"k", b"old")
+    network.drop_messages(lambda *delivery: type(delivery[2]) is ReadResults)
+    cancelled = [add_command(queue, b"other") for _ in range(8)]
+    network.run_for(0.1)
+    assert all(get.cancel() for get in cancelled)
+    put, get = add_command(queue, b"k", b"new"), add_command(queue, b"k")
+    for _ in range(80):
+        network.deliver(3, 4, ResultNotice(0, 1, 1 << 62, 1 << 20, is_sent=True))
+        network.run_for(0.1)
+    assert put.done() and network.list_committed_commands().count((b"k", None)) == 1 + 3
+    network.drop_messages(lambda *delivery: False)
+    network.run_until(get.done)
+    assert get.result() == b"new"

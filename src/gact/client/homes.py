@@ -1,0 +1,42 @@
+"""The node that forwards some sessions' requests to the leaders. See journal/home-nodes.md."""
+
+from collections.abc import Sequence
+
+from msgspec import Struct
+
+from gact.arrays import IntArray
+
+SINGLE_HOME_US = 60_000_000
+"""A separate client returns to the leaders at its first acknowledgement after this time."""
+
+SINGLE_COPY_DELAY_US = 40_000_000
+"""Its homes may all have been faulty, so a request that is this late goes to other nodes too."""
+
+_ANSWERING_FACTOR = 4
+"""If the node answers, the cause of a delay is probably elsewhere."""
+
+
+class Home(Struct):
+    """Of one separate client, or of the sessions of one group."""
+
+    sessions: IntArray
+    candidates: Sequence[int]  # all nodes, in the order in which they become the home
+    start_us: int = 0
+    change_us: int = 0
+    change_count: int = 0
+    copy_us: int = 0  # from then on, one overdue session may send other nodes a copy
+    answer_us: int = 0  # of the node's last reply
+
+    @property
+    def node(self) -> int:
+        return self.candidates[self.change_count % len(self.candidates)]
+
+    def compute_due_us(self, waiting_since_us: int, min_us: int, max_us: int) -> int:
+        """Return when the node is replaced. Jitter keeps clients from changing all at once."""
+        jitter = (self.sessions.item(0) + 1) * (self.change_count + 1) * 397 % 512
+        since_us, jittered_us = (
+            max(waiting_since_us, self.change_us),
+            max_us * (512 + jitter) // 1024,
+        )
+        due_us = min(max(since_us, self.answer_us) + min_us, since_us + _ANSWERING_FACTOR * min_us)
+        return max(due_us, since_us + jittered_us)

@@ -1,0 +1,31 @@
+"""Gives the groups of a load with many sessions their home nodes. See journal/home-nodes.md."""
+
+from itertools import chain, zip_longest
+
+import numpy as np
+
+from gact.client.homes import Home
+from gact.load.shards import has_homes, list_shards
+from gact.spec.experiment import ExperimentSpec
+
+
+def assign_homes(spec: ExperimentSpec, sessions: range) -> list[Home]:
+    """Return the homes of `sessions`: one for those of each process and region, or none at all.
+
+    Every other candidate is in the group's region, because a whole region can fail.
+    """
+    if not has_homes(spec):
+        return []
+    node_count, homes = spec.cluster.node_count, list[Home]()
+    regions = np.array(spec.list_address_regions())
+    node_regions, session_regions = regions[:node_count], regions[node_count:]
+    # A prime stride above any node count is a permutation that scatters ranges of faulty ids.
+    nodes = np.arange(node_count) * 2_654_435_761 % node_count
+    for shard in list_shards(spec):
+        members = np.array(shard)
+        for region in np.unique(session_regions[members]).tolist():
+            is_near = node_regions[nodes] == region
+            near, far = (np.roll(nodes[mask], -len(homes)).tolist() for mask in (is_near, ~is_near))
+            order = [node for node in chain(*zip_longest(near, far)) if node is not None]
+            homes.append(Home(members[session_regions[members] == region], order))
+    return [home for home in homes if home.sessions.item(0) in sessions]

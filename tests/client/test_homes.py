@@ -1,0 +1,84 @@
+"""Sessions upload to a home node, which forwards their requests to each leader."""
+
+import pytest
+
+from gact.core.effects import Send
+from gact.load.homes import assign_homes
+from gact.replication.messages.clients import Forward, LoadNotice, Submit
+from gact.spec.loading import build_experiment
+from tests.runtime.sim.runs import run_and_check
+from tests.support.client_network import ClientNetwork, LoadNetwork, add_command
+
+
+def count_sent_requests(network):
+    return sum(len(submit.requests) for submit in network.list_sent(Submit))
+
+
+def test_each_request_is_uploaded_once_whoever_leads(tmp_path):
+    network = LoadNetwork(tmp_path, 6, session_count=256, rate_per_s=200)
+    network.drain_load()
+    assert count_sent_requests(network) == len(network.list_committed_requests()) > 500
+
+
+def test_all_sessions_recover_soon_after_an_outage(tmp_path):
+    network = LoadNetwork(tmp_path, 3, session_count=384, rate_per_s=300)
+    network.run_outage(5)
+    assert network.run_until(lambda: network.generator.is_drained, 60) < 3
+
+
+@pytest.mark.parametrize(("fault", "max_s"), [("crash", 10), ("forwards nothing", 17)])
+def test_faulty_home_is_replaced(tmp_path, fault, max_s):
+    network = LoadNetwork(tmp_path, 3, session_count=256, rate_per_s=200)
+    (home,) = assign_homes(network.spec, range(256))
+    if fault == "crash":
+        network.stop_node(home.node)
+    else:
+        network.drop_messages(lambda sender, _, item: sender == home.node and type(item) is Forward)
+        network.set_parameters(nominee=(home.node + 1) % 4)
+    network.run_until(lambda: network.generator.is_drained, max_s)
+
+
+def test_candidates_alternate_between_the_region_and_the_rest():
+    table = {"cluster": {"node_count": 20}, "network": {"preset": "wan"}}
+    spec = build_experiment(table | {"load": {"session_count": 4096}})
+    homes, regions = assign_homes(spec, range(4096)), spec.list_address_regions()
+    assert sorted(item for home in homes for item in home.sessions) == list(range(4096))
+    assert len({home.node for home in homes}) == len(homes)
+    for home in homes:
+        is_near = [regions[node] == regions[20 + home.sessions[0]] for node in home.candidates]
+        assert sorted(home.candidates) == list(range(20)) and is_near[:4] == [True, False] * 2
+
+
+@pytest.mark.parametrize(
+    "tables",
+    [
+        {"faults": [{"kind": "crash", "nodes": "leader", "window_s": [4, 12]}]},
+        {"byzantine": [{"behavior": "censor", "nodes": "0-1", "sessions": list(range(0, 300, 3))}]},
+        {"network": {"preset": "wan"}, "cluster": {"node_count": 7, "protocol": "simplex"}},
+    ],
+)
+def test_simulated_load_of_many_sessions_is_acknowledged(tmp_path, tables):
+    load = {"session_count": 300, "rate_per_s": 500, "read_fraction": 0.5, "key_count": 50}
+    defaults = {"cluster": {"node_count": 7}, "advisor": {"kind": "none"}}
+    run = run_and_check(tmp_path, duration_s=15, load=load, **(defaults | tables))
+    assert run.metrics.acknowledged_count == run.metrics.offered_count
+    assert {run.promises[name].status for name in ("agreement", "validity")} == {"pass"}
+
+
+def test_separate_client_takes_a_home_during_a_long_wait_and_then_follows_the_leaders_again():
+    network = ClientNetwork(session_count=1024)
+    queue = network.attach_queue()
+    queue.handle_reply(0, 0, LoadNotice(0, 100))
+    network.execute_command(queue, b"k", b"0")
+    network.drop_messages(lambda sender, destination, _: 4 in (sender, destination))
+    put = add_command(queue, b"k", b"1")
+    network.run_for(10)
+    network.drop_messages(lambda *delivery: False)
+    network.run_until(put.done)
+    for expected_forwarding in (2, 0):
+        network.transcript.clear()
+        network.execute_command(queue, b"k", b"2")
+        sends = [send for send in network.list_effects(Send, 4) if send.message.requests]
+        assert sends[0].message.forwarding == expected_forwarding
+        network.run_for(60)
+        network.execute_command(queue, b"k", b"3")
