@@ -16,6 +16,8 @@ from gact.replication.messages.clients import UploadGrant
 from gact.replication.shared import SharedWork
 from gact.state import request_row
 
+_MAX_FAST_ROUND_COUNT = 3
+
 MAX_UPLOAD_COUNT = 2
 """Uploads in transit to leaders. One that a crashed node never confirms delays no other."""
 
@@ -48,6 +50,7 @@ class Uploads:
         self._first_upload_us: dict[int, int] = {}  # by node, since that head
         self._size_limits: dict[int, int] = {}  # by node that has refused a request as too large
         self._offered_nodes: set[int] = set()  # by a retry, which entitles each to one upload
+        self._is_slow = False  # the last upload took most of a view
 
     @property
     def has_transfers(self) -> bool:
@@ -84,6 +87,7 @@ class Uploads:
         if len(busy_nodes) < self._get_upload_limit(now_us, node):
             stop, size_bytes = self._send_requests(node, start, own.stop, grant.size_bytes)
         self._offered_nodes.discard(node)
+        link_us = size_bytes * 1_000_000 // self._shared.config.egress_bytes_per_s
         if start == stop:
             self._outbox.add_submit(self._session, node)
         else:
@@ -98,10 +102,11 @@ class Uploads:
                 is_suspect,
             )
             self._first_upload_us.setdefault(node, now_us)
-            link_us = size_bytes * 1_000_000 // self._shared.config.egress_bytes_per_s
             row[session_row.LINK_FREE_US] = max(row[session_row.LINK_FREE_US], now_us) + link_us
         self._outbox.submits[-1][submit_row.ENDS_UPLOAD] = 1
-        if start < stop and not row[session_row.GROUP]:  # it may arrive after that node's view
+        # It may arrive after that node's view. A group's links are as declared, so it knows when.
+        is_slow = self._is_slow or link_us > self._shared.config.round_interval_us
+        if start < stop and (is_slow or not row[session_row.GROUP]):
             self._outbox.submits[-1][submit_row.FORWARDING] = submit_row.FORWARD
         if is_leader and (start < stop or start == own.stop):
             row[session_row.SENT_COUNT] = stop - own.start
@@ -112,6 +117,7 @@ class Uploads:
             return
         duration_us = now_us - upload.progress.start_us
         self._timer.record_completion(upload.size_bytes, duration_us)
+        self._is_slow = duration_us > _MAX_FAST_ROUND_COUNT * self._shared.config.round_interval_us
         if node != self._get_leader():  # the leader's grant may have been declined
             self._renew_leader_offer()
 

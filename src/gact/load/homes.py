@@ -1,5 +1,6 @@
 """Gives the groups of a load with many sessions their home nodes. See journal/home-nodes.md."""
 
+from collections import Counter
 from itertools import chain, zip_longest
 
 import numpy as np
@@ -16,7 +17,7 @@ def assign_homes(spec: ExperimentSpec, sessions: range) -> list[Home]:
     """
     if not has_homes(spec):
         return []
-    node_count, homes = spec.cluster.node_count, list[Home]()
+    node_count, homes, counts = spec.cluster.node_count, list[Home](), Counter[int]()
     regions = np.array(spec.list_address_regions())
     node_regions, session_regions = regions[:node_count], regions[node_count:]
     # A prime stride above any node count is a permutation that scatters ranges of faulty ids.
@@ -25,7 +26,8 @@ def assign_homes(spec: ExperimentSpec, sessions: range) -> list[Home]:
         members = np.array(shard)
         for region in np.unique(session_regions[members]).tolist():
             is_near = node_regions[nodes] == region
-            near, far = (np.roll(nodes[mask], -len(homes)).tolist() for mask in (is_near, ~is_near))
+            near, far = (np.roll(nodes[mask], -counts[region]).tolist() for mask in (is_near, ~is_near))
+            counts[region] += 1
             order = [node for node in chain(*zip_longest(near, far)) if node is not None]
             homes.append(Home(members[session_regions[members] == region], order))
     return [home for home in homes if home.sessions.item(0) in sessions]

@@ -96,7 +96,7 @@ def answer_forward(
 ) -> list[Effect]:
     """`message` offers or ends an upload. Its sender repeats an offer at each new tip."""
     uploads, view = _load_uploads(config, replica, environment), replica.entry.view
-    if message.ends_upload and uploads.grants.pop(~node, None):
+    if message.ends_upload and uploads.grants.pop(~node, None) is not None:
         uploads.demoted_views[~node] = view + 1
     if message.offered_bytes > 0 and ~node not in uploads.grants:
         max_bytes = min(max(message.max_offered_bytes, 1), config.max_request_bytes)
