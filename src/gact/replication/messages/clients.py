@@ -56,6 +56,9 @@ class Forward(WireStruct, frozen=True, tag=46):
     max_offered_bytes: int = 0  # of one request
     ends_upload: bool = False  # it is the last message in answer to a grant
 
+    def __hash__(self) -> int:
+        return hash((len(self.requests), self.offered_bytes, self.requests[:1]))
+
 
 class ForwardGrant(WireStruct, frozen=True, tag=47):
     """The node may forward `size_bytes` of the requests that it has offered, and at least one."""
