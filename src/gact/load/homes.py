@@ -26,7 +26,9 @@ def assign_homes(spec: ExperimentSpec, sessions: range) -> list[Home]:
         members = np.array(shard)
         for region in np.unique(session_regions[members]).tolist():
             is_near = node_regions[nodes] == region
-            near, far = (np.roll(nodes[mask], -counts[region]).tolist() for mask in (is_near, ~is_near))
+            near, far = (
+                np.roll(nodes[mask], -counts[region]).tolist() for mask in (is_near, ~is_near)
+            )
             counts[region] += 1
             order = [node for node in chain(*zip_longest(near, far)) if node is not None]
             homes.append(Home(members[session_regions[members] == region], order))

@@ -6,11 +6,11 @@ The node sends a part unasked and offers the rest. journal/home-nodes.md has the
 import numpy as np
 
 from gact.arrays import IntArray
-from gact.core.config import NO_NODE
+from gact.core.config import NO_NODE, ClusterConfig
 from gact.core.effects import Effect, Send
 from gact.core.environment import NEVER, Environment, Slot
 from gact.core.local import read_exact
-from gact.core.local_parameters import load_nominee
+from gact.core.local_parameters import WINDOW_BYTES, load_nominee
 from gact.node import subscription_row
 from gact.node.inputs import Submissions
 from gact.replication.mempool import submit_row
@@ -28,8 +28,9 @@ from gact.state.heads import view_heads
 from gact.state.request_row import SEQUENCE, SESSION, SIZE_BYTES
 from gact.state.requests import RequestTable
 
-_FAILED_VIEW_BYTES = 512 << 10  # what the leader after one failed view is sent or offered
-_FAILURE_SHIFT = 3  # for each further one
+_WINDOW_COUNT = 3  # two blocks follow this node's tip, and the leader collects a third
+_MAX_FAILED_BYTES = 4 << 20
+_FAILURE_SHIFT = 3
 
 # By node: the view for which it gets requests, and the last sequence of each session that it got.
 _SENT: Slot[dict[int, tuple[int, IntArray]] | None] = Slot("forwarded_sequences", None)
@@ -51,10 +52,8 @@ def forward_requests(
     # No leader could propose a request after a gap. The sessions take turns.
     indexes = np.flatnonzero(is_forwarded & (ranks > 0) & (mempool.advanced_us[sessions] < NEVER))
     indexes = indexes[ranks[indexes].argsort(kind="stable")]
-    # Each new leader is sent the backlog again, which may be why the views fail.
-    if (failure_count := entry.view - config.views.get_view(replica.tree.tip.round) - 1) > 0:
-        max_bytes = _FAILED_VIEW_BYTES >> min(_FAILURE_SHIFT * (failure_count - 1), 63)
-        indexes = indexes[: max(sizes[indexes].cumsum().searchsorted(max_bytes), 1)]
+    max_bytes = _compute_max_bytes(config, replica, environment)
+    indexes = indexes[: max(sizes[indexes].cumsum().searchsorted(max_bytes, "right"), 1)]
     has_group = bool(subscriptions[sessions[indexes], subscription_row.GROUP].any())
     block_bytes = replica.tree.tip.header.payload_bytes
     total_bytes = compute_total_unsolicited_bytes(config, block_bytes, has_group)
@@ -84,6 +83,21 @@ def forward_requests(
             effects.append(Send(node, Forward(part, *offer) if stop >= count else Forward(part)))
     environment.store_slot(_SENT, sent if len(indexes) else None)
     return effects
+
+
+def _compute_max_bytes(
+    config: ClusterConfig, replica: ReplicaState, environment: Environment
+) -> int:
+    """Return how much one leader is sent or offered. This node's later blocks wait behind it.
+
+    The congestion window follows what the connections carry. Each new leader is sent the backlog
+    again, which may be why views fail.
+    """
+    max_bytes = _WINDOW_COUNT * min(read_exact(environment[WINDOW_BYTES]), config.max_block_bytes)
+    failure_count = replica.entry.view - config.views.get_view(replica.tree.tip.round + 1)
+    if failure_count > 0:
+        return min(max_bytes, _MAX_FAILED_BYTES) >> _FAILURE_SHIFT * failure_count
+    return max_bytes
 
 
 def _list_leaders(
