@@ -21,3 +21,6 @@ It allows 6 s after the outage instead of 33 s.
 
 **Cost.** Up to three connects per client and 3 s during an outage. 500 first puts on undeclared links of 0.5 Mbit/s took 70 s, against
 78 s before (one run each). A faulty leader that keeps its connection open and ignores a submit still costs a whole retry interval.
+
+**Later.** A client that backs off now has a [home node](home-nodes.md), which it replaces if the connection has closed. That replaced
+the probes above. A retry is one message instead of three, so the longest interval fell from 40 s to 25 s.

@@ -34,3 +34,14 @@ and `test_first_puts_on_thin_links.py` may.
 **Cost.** None with the default sessions and links, and none for the load generator's groups. Beyond the budget, a get waits one retry
 interval for its result. With 500 sessions on fast links, the budget needs about 20 blocks to recover from a stall, and a client notices
 the end of an outage up to 18 s late instead of 1.2 s. `bug-lone-client-backs-off.md` limits that to clusters with many active clients.
+
+## With home nodes
+
+A client that backs off now takes a [home node](home-nodes.md), and a stall keeps halving the reply budget, down to 1 KiB/s. In virtual time,
+500 puts then take under 60 s on declared and on undeclared links of 0.25 Mbit/s.
+
+The test in virtual time had been harsher than real links because its nodes had no guard. With a fixed timeout of 2 s and no congestion window,
+a block of 100 puts can never cross links of 6,250 B/s. It now has real guards.
+
+**Still open.** On those links, a fifth of the supported minimum and undeclared, 100 puts take about 120 s. For 50 s of that, one leader after
+another proposes the whole backlog of 16 KB, because the congestion window shrinks slowly.

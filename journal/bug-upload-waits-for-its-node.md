@@ -1,6 +1,6 @@
 # A slow upload waits for a whole rotation of leaders
 
-**Open.** **Found by** a model's measurements for `bug-slow-transfers-are-repeated.md`.
+**Found by** a model's measurements for `bug-slow-transfers-are-repeated.md`.
 
 **Symptom.** With 31 nodes, a put that needs 63 s of its client's link takes 69 to 134 s in virtual time. The session deadline is 85.5 s.
 
@@ -14,7 +14,7 @@ With 31 live nodes and five clients on 0.16 Mbit/s each, no upload restarted in 
 for remaining times of 54 to 70 s. So a restart would have missed its view too. The puts took 62 to 86 s with the attempt, and 70 to 84 s
 without it. It was dropped.
 
-**Not tried.** Forwarding needs no estimate. It does need grants between nodes: without them, one session could make every node queue a
-large request for the same leader, ahead of its votes.
+**Fix.** The node [forwards](home-nodes.md) the upload. Leaders grant large forwards, because one session could otherwise make every node
+queue a large request for the same leader.
 
-**Test.** `tests/known_issues/test_slow_upload_to_many_nodes.py` is expected to fail.
+**Test.** `test_upload_that_takes_a_minute_meets_the_session_deadline_with_31_nodes`

@@ -13,3 +13,21 @@ on `wan` had a p99 latency of 41 s. A signature check takes 85 µs, so the signa
 | A group's part is at least 64 KiB a session | As above, at the start and after each quiet block | With uploads ahead, 3.6 s became 2.0 s |
 | One Merkle multiproof per reply | An acknowledgement had 384 bytes of path for each of 2,500 sessions | Not timed apart |
 | Four threads check signatures | A block's 2,500 checks delayed each vote by 0.2 s | Threads that call PyNaCl gained nothing: 5.3 s of wall time for 3.9 s of CPU. One native call per 16 signatures gives 2.5 times the rate |
+| A node remembers valid signatures | A request came in a submit, again after each leader change, and in a block | Not timed apart |
+| A live node batches its submits, as the simulator does | A step scans all sessions | Not timed apart. A step's share is 12 µs a submit |
+| One load process per 1,600 requests a second | One process had saturated | Each of four uses about 0.3 cores |
+| [Home nodes](home-nodes.md) | With all of the above, a live leader still spent 190 µs on each submit, and committed 56% | Every command commits |
+
+## Wrong guesses
+
+- The signatures were expected to be the limit. With free CPUs the simulated p99 was still 14.5 s, from the limits on each session's bytes.
+- Batching was expected to cut the simulator's 60 µs per submit to 35, which would have sufficed on `wan`. Live, a submit still took about
+  70 µs without its signature, most of it in the transport. The model was right, and the design was wrong.
+
+## Not built
+
+| Idea | Why not |
+|---|---|
+| One connection for all sessions of a load process | It removes the cost per submit, but the nodes would no longer face thousands of clients |
+| Ed25519 batch verification | libsodium has none, and it can accept a signature that a single check rejects |
+| A longer request interval | It changes the load, and adds to every latency |

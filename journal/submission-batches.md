@@ -11,9 +11,8 @@ A submit is now an ordinary simulated message, with its own time on the links an
 *inbox*, and one step gets all that wait. That step comes before each of the node's timers, and every proposal starts at a timer, so
 no block misses a request. Otherwise a submit waits for 1 ms if it asks for an answer. A continuation waits for a quarter of a round.
 
-The model differs from a live node in two ways. A guard sees a backlog that lacks up to a quarter of a round's requests, and the
-refusal of a continuation, or its redirect, comes later. It is closer in one way: a batch no longer arrives with its last message, or
-crosses the node's link as one.
+A live node does the same, in `node/submit_inbox.py`. A guard thus sees a backlog that lacks up to a quarter of a round's requests, and
+the refusal of a continuation, or its redirect, comes later. Above 200 sessions, the wait for an answer is 5 µs per session.
 
 The first version overlooked a censor with `delay_ms`, whose delay starts at the step and so grew by up to a round. A test of the guard
 found it, because leader advice was in force less often. Such a node now gets each submit at once.

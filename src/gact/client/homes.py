@@ -16,6 +16,9 @@ _ANSWERING_FACTOR = 4
 """If the node answers, the cause of a delay is probably elsewhere."""
 
 
+_OMITTING_BLOCK_COUNT = 6
+
+
 class Home(Struct):
     """Of one separate client, or of the sessions of one group."""
 
@@ -26,10 +29,22 @@ class Home(Struct):
     change_count: int = 0
     copy_us: int = 0  # from then on, one overdue session may send other nodes a copy
     answer_us: int = 0  # of the node's last reply
+    # When a session was first seen to be overdue, and the `spare_height` at that time.
+    overdue_us: int = 0
+    overdue_height: int = 0
 
     @property
     def node(self) -> int:
         return self.candidates[self.change_count % len(self.candidates)]
+
+    def is_omitted(self, now_us: int, waiting_since_us: int, spare_height: int) -> bool:
+        """Return whether blocks with room for more keep committing without an overdue session.
+
+        `spare_height` is that of the last acknowledged block that was not full.
+        """
+        if max(waiting_since_us, self.change_us) >= self.overdue_us:
+            self.overdue_us, self.overdue_height = now_us, spare_height
+        return spare_height >= self.overdue_height + _OMITTING_BLOCK_COUNT
 
     def compute_due_us(self, waiting_since_us: int, min_us: int, max_us: int) -> int:
         """Return when the node is replaced. Jitter keeps clients from changing all at once."""

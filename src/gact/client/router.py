@@ -117,6 +117,7 @@ class Router:
         self._min_limit_bytes, self._max_limit_bytes = limits
         sessions.rows[:, session_row.LIMIT_BYTES] = initial_bytes
         self._block_bytes = 0  # the largest payload among the recent acknowledgements
+        self._spare_height = 0  # of the last acknowledged block that was not full
         self._has_group = bool((sessions.rows[:, session_row.GROUP] > 0).any())
         sessions.rows[:, session_row.UNSOLICITED_BYTES] = self._compute_unsolicited_bytes()
         sessions.rows[:, session_row.COPY_COUNT] = 1
@@ -317,6 +318,8 @@ class Router:
         tracker.clock.record_certificate(now_us, reply.child.round)
         tracker.progress_round = max(tracker.progress_round, reply.child.round)
         self._block_bytes = max(self._block_bytes, reply.header.payload_bytes)
+        if not reply.header.is_full:
+            self._spare_height = max(self._spare_height, reply.header.height)
         sessions.restore_committed_chains(reply.heads)
         requests, counts = sessions.requests.rows, np.empty(4, np.int64)
         open_indexes = np.empty(len(requests), np.int64)
@@ -430,7 +433,8 @@ class Router:
                 self._outbox.add_submit(session, home.node)[submit_row.VIEW] = 0
         if self.connections and not self.connections.has_connection(session, home.node):
             max_us = 0
-        if now_us >= (due_us := home.compute_due_us(since_us, 2 * interval_us, max_us)):
+        due_us = home.compute_due_us(since_us, 2 * interval_us, max_us)
+        if now_us >= due_us or home.is_omitted(now_us, since_us, self._spare_height):
             home.change_count, home.change_us = home.change_count + 1, now_us
             self._move_sessions(now_us, home.sessions, home.node)
             due_us = NEVER
