@@ -11,7 +11,9 @@ showed that nothing hangs. They ended after 823 s, and for the last 230 s only t
 | Trials were one job if their checkpoint was over 40 s away, or if their advisor had to repeat its calls. | A job's size follows from its setup and from the idle cores. With idle cores it has half as much work as setup, at least. Without, it has four times as much, or 256 simulated seconds. |
 | A sampled replay waited for the last trial, and then repeated the run and every trial in one process: 168 s on average. | It starts when its run ends, and omits the later trials. One fork of each time starts from the checkpoint, so it still finds a checkpoint that does not continue its run. |
 
-`gact run` did all of this in one process, and now uses the same division in a worker pool.
+With these, the shorter forks below and a [rule](sequential-trials.md) that asks for fewer trials, the four experiments took 511 s and 2,640 CPU-s, against 3,940.
+That is one run each, at different loads. `gact run` did all of this in one process, and now uses the same division in a worker pool: 311 trials and three
+pairs took 551 CPU-s in 150 s on eight cores.
 
 Options that were not built:
 
