@@ -1,5 +1,7 @@
 """Sessions upload to a home node, which forwards their requests to each leader."""
 
+from itertools import permutations
+
 import pytest
 
 from gact.core.effects import Send
@@ -29,13 +31,19 @@ def test_all_sessions_recover_soon_after_an_outage(tmp_path):
 @pytest.mark.parametrize(("fault", "max_s"), [("crash", 10), ("forwards nothing", 17)])
 def test_faulty_home_is_replaced(tmp_path, fault, max_s):
     network = LoadNetwork(tmp_path, 3, session_count=256, rate_per_s=200)
-    (home,) = assign_homes(network.spec, range(256))
+    home, *_ = assign_homes(network.spec, range(256))
     if fault == "crash":
         network.stop_node(home.node)
     else:
         network.drop_messages(lambda sender, _, item: sender == home.node and type(item) is Forward)
         network.set_parameters(nominee=(home.node + 1) % 4)
     network.run_until(lambda: network.generator.is_drained, max_s)
+
+
+def test_sessions_of_a_failed_home_spread_over_the_other_nodes():
+    homes = assign_homes(build_experiment({"load": {"session_count": 4096}}), range(4096))
+    moves = sorted(tuple(home.candidates[:2]) for home in homes)
+    assert moves == sorted(permutations(range(4), 2))
 
 
 def test_candidates_alternate_between_the_region_and_the_rest():
@@ -46,7 +54,7 @@ def test_candidates_alternate_between_the_region_and_the_rest():
     assert len({home.node for home in homes}) == len(homes)
     for home in homes:
         is_near = [regions[node] == regions[20 + home.sessions[0]] for node in home.candidates]
-        assert sorted(home.candidates) == list(range(20)) and is_near[:4] == [True, False] * 2
+        assert sorted(home.candidates) == list(range(20)) and is_near[0] and not all(is_near[1:3])
 
 
 @pytest.mark.parametrize(

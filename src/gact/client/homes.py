@@ -29,6 +29,8 @@ class Home(Struct):
     change_count: int = 0
     copy_us: int = 0  # from then on, one overdue session may send other nodes a copy
     answer_us: int = 0  # of the node's last reply
+    probe_us: int = 0  # of the last probe since `change_us`
+    is_silent: bool = False  # it has missed a probe, so it may have missed requests too
     # When a session was first seen to be overdue, and the `spare_height` at that time.
     overdue_us: int = 0
     overdue_height: int = 0
@@ -36,6 +38,10 @@ class Home(Struct):
     @property
     def node(self) -> int:
         return self.candidates[self.change_count % len(self.candidates)]
+
+    def replace_node(self, now_us: int) -> None:
+        self.change_count, self.change_us = self.change_count + 1, now_us
+        self.probe_us, self.is_silent = 0, False
 
     def is_omitted(self, now_us: int, waiting_since_us: int, spare_height: int) -> bool:
         """Return whether blocks with room for more keep committing without an overdue session.

@@ -161,6 +161,9 @@ class Router:
         for home in self._homes:
             if sender == home.node:
                 home.answer_us = now_us
+                if home.is_silent:
+                    home.is_silent = False
+                    self._move_sessions(now_us, home.sessions, home.node)
         if type(reply) is Acknowledgement:
             self._handle_acknowledgement(now_us, reply)
         elif type(reply) is ReadResults:
@@ -426,18 +429,18 @@ class Router:
         session = overdue.item(rows[overdue, session_row.WAITING_US].argmin())
         since_us, config = rows.item(session, session_row.WAITING_US), self._shared.config
         max_us = compute_max_retry_us(config, self._load.active_count, self._has_group)
+        is_closed = self.connections and not self.connections.has_connection(session, home.node)
+        due_us = home.compute_due_us(since_us, 2 * interval_us, 0 if is_closed else max_us)
+        if now_us >= due_us or home.is_omitted(now_us, since_us, self._spare_height):
+            home.replace_node(now_us)
+            self._move_sessions(now_us, home.sessions, home.node)
+            due_us = NEVER
         if now_us >= max(home.copy_us, 0 if self._has_group else since_us + SINGLE_COPY_DELAY_US):
             home.copy_us = now_us + max(interval_us, max_us)
             self._resend_overdue_requests(now_us, session)
             if self._has_group:  # a running node answers with a redirect
+                home.is_silent, home.probe_us = home.answer_us < home.probe_us, now_us
                 self._outbox.add_submit(session, home.node)[submit_row.VIEW] = 0
-        if self.connections and not self.connections.has_connection(session, home.node):
-            max_us = 0
-        due_us = home.compute_due_us(since_us, 2 * interval_us, max_us)
-        if now_us >= due_us or home.is_omitted(now_us, since_us, self._spare_height):
-            home.change_count, home.change_us = home.change_count + 1, now_us
-            self._move_sessions(now_us, home.sessions, home.node)
-            due_us = NEVER
         rows[overdue, session_row.RETRY_US] = min(now_us + interval_us, due_us)
 
     def _move_sessions(self, now_us: int, sessions: IntArray, home_node: int) -> None:
@@ -511,7 +514,10 @@ class Router:
         if row[session_row.RESULT_QUERY_COUNT] == 0:
             row[session_row.OVERDUE_SEQUENCE] = sessions.get_head_sequence(session)
             row[session_row.RESULT_RETRY_ROUND] = -1
-        nodes = [tracker.get_target(session), *tracker.take_rotating_nodes(session, "results")]
+        nodes = [tracker.get_target(session)]
+        # After each stall, all sessions of a home would otherwise connect to another node.
+        if not (self._homes and self._has_group) or row[session_row.RESULT_QUERY_COUNT]:
+            nodes += tracker.take_rotating_nodes(session, "results")
         is_overdue = downloads.record_query(now_us, sequence, nodes)
         if is_overdue and tracker.clock.certified_round > row[session_row.RESULT_RETRY_ROUND]:
             row[session_row.RESULT_QUERY_COUNT] += 1

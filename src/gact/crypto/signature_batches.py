@@ -22,9 +22,8 @@ if TYPE_CHECKING:
 else:
     kernels = KernelModule("gact.crypto.signature_kernels")
 
-THREAD_COUNT = 4
+_HELPER_COUNT = 3
 _SIGNATURE_BYTES = 64
-_CHUNK_COUNT = 16  # signatures, which a thread takes at a time
 
 
 def find_invalid_signature(scheme: SignatureScheme, items: list[tuple[int, bytes, bytes]]) -> int:
@@ -45,23 +44,17 @@ def find_invalid_signature(scheme: SignatureScheme, items: list[tuple[int, bytes
 
 
 def _find_invalid_record(records: list[bytes]) -> int:
-    """The threads take chunks in order, so each one before an invalid record gets checked."""
-    inputs = _list_functions(), b"".join(records), np.cumsum([0, *map(len, records)])
-    starts, invalid_indexes = iter(range(0, len(records), _CHUNK_COUNT)), list[int]()
-
-    def check_chunks() -> None:
-        while not invalid_indexes and (start := next(starts, None)) is not None:
-            stop = min(start + _CHUNK_COUNT, len(records))
-            if (index := kernels.find_invalid_record(*inputs, start, stop)) >= 0:
-                invalid_indexes.append(index)
-
+    """It never waits for a helper thread, so a host without spare cores loses nothing."""
+    offsets, states = np.cumsum([0, *map(len, records)]), np.zeros(len(records) + 1, np.int64)
+    inputs = _list_functions(), b"".join(records), offsets, states, len(records)
     executor = _get_executor(os.getpid())
-    helpers = [executor.submit(check_chunks) for _ in range(THREAD_COUNT - 1)]
-    check_chunks()
+    helpers = [
+        executor.submit(kernels.find_invalid_record, *inputs, 1) for _ in range(_HELPER_COUNT)
+    ]
+    index = kernels.find_invalid_record(*inputs, 0)
     for helper in helpers:
-        if not helper.cancel():  # on a busy host, it may not have started
-            helper.result()
-    return min(invalid_indexes, default=-1)
+        helper.cancel()
+    return index
 
 
 @cache
@@ -75,4 +68,4 @@ def _list_functions() -> IntArray:
 @lru_cache(1)
 def _get_executor(pid: int) -> "futures.ThreadPoolExecutor":
     """A forked child has none of its parent's threads, so each `pid` gets its own."""
-    return futures.ThreadPoolExecutor(THREAD_COUNT - 1, "verify")
+    return futures.ThreadPoolExecutor(_HELPER_COUNT, "verify")
