@@ -62,7 +62,8 @@ def build_unsigned_proposal(
 def _needs_empty_child(replica: Replica, parent: Block, max_bytes: int) -> bool:
     """After failed views, a second request above the window would keep the first uncommitted."""
     return (
-        parent.header.payload_bytes > max_bytes
+        len(parent.proposal.requests) == 1
+        and parent.header.payload_bytes > max_bytes
         and parent.header.entry_tc is not None
         and parent.round + 1 == replica.entry.round
         and count_uncommitted_views(replica) > 0
