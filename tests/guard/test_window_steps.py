@@ -102,6 +102,15 @@ STEPS = {
 }
 
 
+@pytest.mark.parametrize(("duration_ms", "expected_step"), [(1375, 41), (1500, 39)])
+def test_target_allows_for_the_declared_round_trip(duration_ms, expected_step):
+    limits = window.build_window_limits(replace(CONFIG, max_round_trip_us=250_000))
+    sample = build_sample(40, duration_ms, leader=0)
+    assert (
+        window.advance_window(limits, WindowState(40, (FAST,)), sample, 2000).step == expected_step
+    )
+
+
 @pytest.mark.parametrize("name", STEPS)
 def test_sample_sets_the_step_and_the_pending_decrease(name):
     fields, sample, expected = STEPS[name]

@@ -5,7 +5,7 @@ from copy import copy
 
 from gact.node.step import CorrectLogic
 from gact.replication.messages.blocks import Proposal
-from gact.replication.messages.payloads import PayloadResponse
+from gact.replication.messages.payloads import PayloadResponse, Piece
 from gact.replication.messages.restart import RestartAnswer
 from gact.replication.messages.rounds import Timeout
 from gact.replication.messages.sync import ChunkResponse, SyncResponse
@@ -48,7 +48,7 @@ def test_each_step_gives_the_same_result_when_repeated_after_all_later_ones():
     )
     policy = network.logics[0].policy
     network.logics = [RecordingLogic(network.shared, policy)] * 7
-    network.drop_messages(lambda _, node, message: node == 1 and type(message) is Proposal)
+    network.drop_messages(lambda _, node, message: node == 1 and type(message) in (Proposal, Piece))
     network.stop_node(0)
     for node in range(1, 7):
         network.start_node(node, is_new=True)

@@ -36,6 +36,7 @@ class WindowLimits(Struct, frozen=True):
     fast_round_ms: int  # shorter rounds are not told apart
     duration_step_ms: int
     views: ViewLayout
+    spread_ms: int = 0  # what a distant leader or a cold connection adds to the shortest round
 
 
 class WindowState(Struct, frozen=True, gc=False):
@@ -69,6 +70,7 @@ def build_window_limits(config: ClusterConfig) -> WindowLimits:
         fast_round_ms=max(fast_round_us // 1000, 1),
         duration_step_ms=max(config.base_timeout_us // 16_000, 1),
         views=config.views,
+        spread_ms=3 * config.max_round_trip_us // 2000,
     )
 
 
@@ -135,14 +137,15 @@ def advance_window(
     samples = (*state.samples, sample)[-SAMPLE_COUNT:]
     delay_ms = estimate_delay_ms(limits, samples)
     small_block_ms = _find_small_block_duration_ms(state.samples, sample)
-    target_ms = min(2 * max(delay_ms, small_block_ms), timeout_ms * 7 // 8)
+    target_ms = min(2 * max(delay_ms, small_block_ms) + limits.spread_ms, timeout_ms * 7 // 8)
     if sample.duration_ms == limits.fast_round_ms:
         return increase_window(limits, state, samples, sample, limits.max_step)
     is_in_time = sample.duration_ms <= target_ms
     # Taking the whole duration for transfer can only underestimate what fits into the target.
     known_delay_ms = 0
     if not sample.is_own:
-        target_ms = min(target_ms, 2 * delay_ms)  # its leader could have feigned `small_block_ms`
+        # Its leader could have feigned `small_block_ms`.
+        target_ms = min(target_ms, 2 * delay_ms + limits.spread_ms)
     elif is_in_time and limits.fast_round_ms < small_block_ms < target_ms:
         known_delay_ms = small_block_ms
     transfer_ms = max(sample.duration_ms - known_delay_ms, limits.duration_step_ms)
