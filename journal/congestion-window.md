@@ -162,3 +162,22 @@ Seed 821096753 has eight of them in a row.
 
 The refuted failure still counts as the first of two leaders' evidence, so a link that becomes thinner within a view costs no further failed view.
 Leaders that feign a thin link, with durations that grow with the size, can still shrink the window.
+
+## A target that allows for distance
+
+On `wan` the shortest round is that of a central leader on warm connections, and counts as 500 ms. A distant leader or a cold connection needs
+300 to 900 ms more at any size, which the target of 1 s took for congestion. With the rounding of sizes and durations, full blocks settled at
+rounds of 800 ms. Beside f withholding nodes the load then fitted in some seeds and not in others, so paired runs differed severalfold.
+
+The target is now higher by 1.5 times the longest declared round trip, which leaves a `lan` as it was. These are mean latencies in seconds of
+`tests/verdict/cases/eclipsed-node.toml` without its advisor, for seeds 3 to 8.
+
+| Added to the target | Seeds | Sum |
+|---|---|---|
+| Nothing | 29, 13, 19, 28, 37, 9 | 135 |
+| 250 ms | 11, 6, 9, 11, 10, 10 | 57 |
+| 375 ms, which was chosen | 7, 9, 8, 12, 5, 8 | 49 |
+| 500 ms | 10, 8, 5, 9, 7, 7 | 46 |
+
+With the learned night's load and f faulty nodes, 375 ms lowered the geometric mean of the mean latency by 6% in 16 runs of 90 s, and by 12% in
+6 runs of 200 s. The number of view changes stayed within one. 500 ms would leave a quarter of the timeout, and gained little more.

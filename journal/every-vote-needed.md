@@ -1,4 +1,4 @@
-# The learned night's load when every vote is needed (open)
+# The learned night's load when every vote is needed
 
 ## Problem
 
@@ -32,3 +32,36 @@ It lowered the expansion to about 1.5. But each swap opens a cold connection bet
 number of stripes changes, which opens more. In 90 s, swapping in every round raised the mean latency without faults from 1.4 to
 2.6 s, because a QC omits a third of the nodes anyway. Swapping only if every zone has absent relays still raised it from 2.1 to
 3.0 s with a fifth crashed. A layout that adapts must therefore change rarely, such as after many QCs agree.
+
+## The cause was the slowest repair
+
+A log of each round showed QCs after 1.3 to 1.6 s for blocks of 0.1 MB, always 130 ms after the leader's overdue second attempt. The mean
+throughput had hidden that. The layout is fixed, so the same group lacked the same stripes in each round, and asked the same dead relays
+for them. The leader heard only its own group, so it never learned. The window took those rounds for congestion, and fell to 100 kB.
+
+- **The leader counts the paths.** If two consecutive QCs agree, reach into every group and omit nodes of its own zone too, they name the running
+  nodes. It then computes how many pieces each number of stripes brings to the worst group, and sends no stripe that has no running root.
+  The layout does not change, so no connection becomes cold.
+- **The fourth repair asks the roots,** which hold every piece that exists.
+- **Any further attempt raises the leader's estimate of the loss,** also one that its timer caused.
+
+These are mean latencies in seconds over 70 s, with the fault from 20 s on, for seeds 1 to 3. The three changes were not measured apart.
+
+| Fault of f nodes | Before | After |
+|---|---|---|
+| `silent`, 150 nodes | 14.0, 7.9, 23.4 | 5.2, 3.0, 10.5 |
+| `silent`, 450 nodes | 3.8, 9.2, 2.9 | 3.4, 6.1, 2.0 |
+| `invalid-signature`, 150 nodes | 15.4, 12.7, 25.0 | 9.4, 11.8, 13.2 |
+| `invalid-signature`, 450 nodes | 17.6, 9.8, 10.3 | 17.0, 8.1, 10.1 |
+
+The four whole controls of `silent-nodes` with 150 nodes then acknowledged every command, with a p99 of 10, 17, 21 and 38 s. That was before
+[the window's target](congestion-window.md#a-target-that-allows-for-distance) rose.
+
+What failed:
+
+- At most seven stripes, all on the fastest links: 17% more mean latency over 16 runs. With parity only for lost roots, 33% more.
+- Waiting a round trip for a distant neighbor before the next repair: 9% more, so it applies only to a suspected zone.
+- Two agreeing QCs alone. With equal distances the same live nodes are last in each round, and parity never ended.
+
+A leader with invalid signatures answers probes, so a third of the views still fail. A round costs about 0.55 s and 65 ms per MB, so such
+a cluster carries the load only with blocks of 20 MB. Its backlog grows for as long as that fault lasts.

@@ -52,3 +52,22 @@ This derives the progress deadline D, with the symbols of docs/reference/promise
    one that an advised or equivocating leader wastes, and the one that commits.
 5. A substitute replaces a leader only after a completed view. A false suspicion ends a view only until M + T/2 after the
    last commit or the period's start, so the deadline allows S = 1 further view. Under `"round-robin"`, S = 0.
+
+## Catch-up within the deadline
+
+Step 4 assumes that the voters hold the parent block. If the quorum needs a node that lacks B bytes, and its link has a spare rate b:
+
+1. It begins within T/4 of seeing the QC. If it awaits late pieces, it begins T/2 after the last of them once a later payload has arrived, and
+   at the latest after two failed views.
+2. A listing or a range times out after at most max(3T, M), and goes to another source. Listings go to up to three sources at once.
+3. The transfer takes about B/b, and was [measured](catch-up.md#the-rewrite-ranges-under-one-window) at up to 1.54 times that. B is at most
+   a snapshot and the blocks since it, so about three times the state, or the state and `snapshot_interval_bytes`.
+
+D has no term for B. Four of its views are for events that need not happen, and catch-up proceeds during them and during the L faulty views.
+So D covers a needed node whose steps 1 to 3 take up to (L + 4 + S)(M + I + C), which is 42 s with the defaults. Step 1 can take 17 s of that. The
+remaining 25 s carry 2 GB at 1 Gbit/s, and 0.5 MB at the lowest supported rate. Beyond that, `progress` fails although the cluster
+resumes. The deadline was not lengthened, because the checker would then pass longer real halts. The bound of step 3 is a measurement and no proof:
+faulty sources can each add a timeout of step 2.
+
+The capacity condition needs no new term. It bounds one round with one request in whole copies, to which a leader returns after two views
+without a commit. Catch-up enters only through the 0.25 Mbit/s, at which its smallest window arrives within its timeout.

@@ -1,0 +1,62 @@
+# Repairing pieces, and what faults cost the simulator
+
+## Problem
+
+Learned runs with faults cost twice their budget, spilled gigabytes of snapshots, and had random stalls that took many trials to tell from harm.
+Timing each fault alone, for 60 s of 100 at 450 nodes, showed where. A fault-free run took 7 CPU-s.
+
+| Fault | CPU-s | Largest part |
+|---|---|---|
+| One region at 200 Mbit/s | 62 | 40,000 responses of catch-up; 1.9 GB spilled |
+| f equivocating nodes | 29 | Pieces |
+| A healed partition; a fifth restarted; f silent | 22; 20; 18 | 140 to 160 responses per node in the first two |
+| f forging nodes; a fifth withholding | 20; 16 | Pieces |
+| The other twelve | 7 to 13 | |
+
+All figures are simulations on a host with a load of 40 to 100, so CPU times vary by a third. Counts of steps do not.
+
+## The rules
+
+A node whose pieces stop asks, in turn: the next group for pieces, the one after it, the next group for a whole copy, the roots for pieces, and
+the second group for a whole copy. If the round is certified and those have failed, or no piece has come at all, it *suspects its zone* for two
+timeouts and starts again in the next zone. A relay answers each requester once for each of the last four rounds.
+
+## Each change
+
+| Change | Case | Before | After |
+|---|---|---|---|
+| A snapshot that many nodes fetched is spilled once, in files of its own | The region at 200 Mbit/s | 1,918 MB in 60 s | 25 to 81 MB in 40 s |
+| The repairs above; a withheld round is not awaited once a later one has arrived | The same, three seeds | 23 to 28 CPU-s; lag 20 to 25 s | 4 to 8; 7 to 10 s; nothing spilled |
+| A further range waits for its full size | A healed partition | 11,500 responses | 9,000 |
+| Four sources until one is late or distant | The same | 9,000; lag 4.6 s | 6,700; 4.9 s |
+| Each source's queued bytes are a field, and scans end early | The same | 370 to 510 µs a response | 200 to 300 |
+| A source's round trip is bounded by that of the nearest one | 3 MB behind 0.4 Mbit/s, seven rates | 70 to 80 s | 69 to 73 s |
+| Stripes are planned for the mean of eight blocks | Default load under CUBIC, no fault | 4.5 queries a round | 0.4 |
+| | The same with loss or withholding, 12 runs | 35 view changes; mean lag 3.5 s | 25; 2.3 s |
+
+[With f nodes out](every-vote-needed.md#the-cause-was-the-slowest-repair) and [the window's target](congestion-window.md#a-target-that-allows-for-distance)
+have their own entries.
+
+The region's relays had queues of 10 s, so a round's first piece came after its repairs were over. Its nodes then awaited each round for up to 31
+more, by which time the sources had pruned it. The queries without a fault came from stripes that the previous round had not used: those were cold,
+and a round trip late.
+
+## What failed
+
+| Attempt | Result |
+|---|---|
+| Asking for a certified round's pieces in a cluster of one zone | The relays that were still sending sent copies. A distant node lagged 28 s instead of 3. |
+| Awaiting nothing once the first gap has stalled | It also gave up the newest rounds, whose pieces were on their way. Only that gap is overdue now. |
+| Learning lateness only from the node's own relays | No difference in 15 runs |
+| Full ranges on thin links too | 76 to 80 s instead of 73 in the case above |
+| One range in flight until the first late response | A quarter fewer responses, but 2 s more lag |
+| Pieces of three flights under CUBIC, in a stable number | 15% less CPU without faults, but 3.6 times the lag with loss and withholding |
+| Colluders pass one copy of a piece to both of their instances | No fewer steps |
+
+## Not built
+
+Under faults a piece meets 11 to 18 states, or 37 beside equivocators. They differ in the voting history (7 to 11 values), the held blocks and
+the pacemaker. `orphans` and `retained_generations` have 1.2 to 2.9, so making them variables would gain little.
+
+A kernel program that reads no state could handle the pieces that neither open nor complete a round. Pieces are 8 to 11% of most runs with faults and
+21% of `forged-messages`. Those steps are the cheaper ones, and a Byzantine node's would remain, so the estimate is 3% and 6%.
