@@ -186,7 +186,8 @@ def _send_queries(pool: SourcePool) -> None:
     max_round = read_exact(lateness.get_overdue_round(replica))
     overdue, awaited = listing.split_payloads(pool)
     old_round = state.qc_round - config.max_query_timeout_us // config.round_interval_us
-    if is_paused := any(item.is_queued and item.header.round <= old_round for item in awaited):
+    is_paused = any(item.is_queued and item.header.round <= old_round for item in awaited)
+    if is_paused and state.missing_chunks:  # otherwise probes must find when the link is idle
         state.probe_us = pool.now_us + config.base_timeout_us
     probed = pool.probe_source()
     listing.request_listing(pool, max_round, probed is not None)
