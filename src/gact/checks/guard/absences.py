@@ -22,12 +22,13 @@ class AbsenceChecker:
 
     def check_decisions(self, decisions: Decisions) -> None:
         observations = decisions.segment.list_entries(Observation)
-        blocks = {x.committed_height: x for x in observations if x.block_session_counts}
+        blocks = {x.committed_height: x for x in observations if not _is_anchor(x)}
         for height in sorted(blocks.keys() - self._busy_sessions.keys()):
             self._add_block(blocks[height])
         heights = decisions.map_observations(lambda item: item.committed_height)
         previous_heights = decisions.shift_column(heights, self._last_values["height"])
         is_gap = decisions.is_start | (heights > previous_heights + 1)
+        is_gap |= decisions.match_observations(_is_anchor)
         gap_heights = decisions.fill_forward(heights, is_gap, self._last_values["gap"])
         busy_heights = decisions.map_observations(
             lambda item: (
@@ -55,3 +56,8 @@ class AbsenceChecker:
         for earlier in range(height - self._block_count, height if absent else 0):
             if not absent.isdisjoint(self._busy_sessions.get(earlier, ())):
                 self._last_busy_heights[height] = earlier
+
+
+def _is_anchor(observation: Observation) -> bool:
+    """Return whether the block is a snapshot's, whose commands the node has never counted."""
+    return observation.block_command_count > 0 and not any(observation.block_session_counts)
