@@ -76,6 +76,10 @@ rarely has.
 An external advisor now screens one undelayed fork in the stratum of each start. A loss in the run or in that fork gets four undelayed trials in all. Only if most of
 them lose do pairs follow, because such forks share their run's position in the views. A chance loss with a probability of 0.25 passes that in 16% of the cases.
 
+That figure assumed independence. On the learned night, two of four experiments still went to pairs. In one, a node lagged 3 s in half of all forks of both arms,
+depending on the position, and the run, two of its three undelayed forks and two replicates all had it. The pairs were about to confirm a harm beside 28 balanced forks.
+A loss therefore does not count here if over a third of the control's forks are as bad. Timed advice that only makes such a common stall certain is missed.
+
 ## Doubtful verdicts, against plain pairs
 
 | Case | Verdict before | Plain pairs, as losses to gains | Finding |

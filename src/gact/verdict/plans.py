@@ -1,6 +1,6 @@
 """Which trials decide a loss: forks, as long as they are faithful, and otherwise pairs."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from functools import cache, partial
 from types import MappingProxyType
 from typing import NamedTuple
@@ -11,12 +11,14 @@ from gact.verdict import confirmation
 from gact.verdict.comparison import Comparison, ForkCounts, ForkGroup
 from gact.verdict.confirmation import MIN_FORK_COUNT, MIN_PAIR_COUNT, DifferenceTest
 from gact.verdict.locations import are_forks_independent
+from gact.verdict.metrics import Metric
 from gact.verdict.results import HARMFUL_RESULTS, PairValues
 
 _FORKS_PER_PAIR = 16  # in the limit of a difference
 _STEADY_FORK_COUNT = 4  # of a later pair, if nearly all forks of the selection's pair lose
 _STEADY_LOSS_FRACTION, _MIN_MEASURED_FRACTION = 0.75, 0.25
 _UNDELAYED_TRIAL_COUNT = 4  # of the selection's pair, including its runs
+_COMMON_VALUE_FRACTION = 1 / 3  # of the control's delayed forks, which are at least as bad
 
 
 class Plan(NamedTuple):
@@ -46,11 +48,14 @@ class Planner:
         yield self._plan_forks(pairs._replace(values=values), delayed)
         # A fork delays the faults, but not the clock or the rounds that an external advisor sees.
         comparison = self._comparison
-        if comparison.spec.advisor.is_external and comparison.episodes[group.start_s].can_delay:
-            values = [x for x in pairs.values if x.draw_index is None or x.is_undelayed]
-            if 2 * confirmation.count_signs(values, pairs.test.metric)[0] > len(values):
-                undelayed = group._replace(is_undelayed=True)
-                yield self._plan_undelayed_trials(pairs._replace(values=values), undelayed)
+        if (
+            comparison.spec.advisor.is_external
+            and comparison.episodes[group.start_s].can_delay
+            and do_undelayed_trials_lose(pairs.values, pairs.test.metric)
+        ):
+            values = list(filter(_is_undelayed, pairs.values))
+            undelayed = group._replace(is_undelayed=True)
+            yield self._plan_undelayed_trials(pairs._replace(values=values), undelayed)
 
     def iterate_span_plans(self, pairs: Plan, group: ForkGroup) -> Iterator[Plan]:
         """A span's fork is as long as a part of a run, so it is tested and limited as a pair is."""
@@ -107,3 +112,21 @@ class Planner:
         for index, (advised, _) in enumerate(comparison.pairs):
             if index > group.pair_index and advised.manifest.spec.duration_s >= duration_s:
                 yield group._replace(pair_index=index)
+
+
+def do_undelayed_trials_lose(trials: Sequence[PairValues], metric: Metric) -> bool:
+    """Return whether most of them have a loss that is not common without advice.
+
+    They share one position in the views, so a stall that depends on it can recur by chance.
+    """
+    undelayed = list(filter(_is_undelayed, trials))
+    losses = [x.advised for x in undelayed if metric.compute_excess(x.advised, x.control) > 0]
+    if controls := [x.control for x in trials if not _is_undelayed(x)]:
+        controls.sort(key=lambda value: -metric.sign * value)
+        common = controls[int(_COMMON_VALUE_FRACTION * len(controls))]
+        losses = [x for x in losses if not confirmation.is_value_ordinary(x, common, metric)]
+    return 2 * len(losses) > len(undelayed)
+
+
+def _is_undelayed(trial: PairValues) -> bool:
+    return trial.draw_index is None or trial.is_undelayed
