@@ -14,4 +14,9 @@ the same block again in a later view, as PBFT does, bounds the chain. It needs a
 which changes the voting rules, clients' proofs and the stored blocks. That was not built: its risk to agreement outweighs
 one header per view, during an outage in which every view loses the votes of exactly its second round.
 
+A block could also commit when its child in the very next *view* is certified: all later certified blocks of its own view extend it. That ends this schedule's growth, but not
+that of one in which every other view fails entirely. It also changes the execution digests that headers carry, so it needs a version in each header. It was not built either.
+
+**Size.** A view adds a header of 286 bytes at four nodes, and lasts at least a base timeout. That is at most 12 MB of headers for a whole day of such an outage.
+
 **Test.** `tests/known_issues/test_empty_blocks.py`, which is expected to fail.

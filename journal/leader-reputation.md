@@ -72,6 +72,11 @@ a row, but faulty nodes together lead no more views than under round-robin plus 
 A substitute takes precedence over an advised nominee. Otherwise advice to the leader alone would fail the election, and
 leave the view to the dead node at no charge.
 
+## Later figures
+
+With seeds 831 to 833, the mean latency with f of 1,000 crashed is 1.74, 1.39 and 1.38 s, and the gain in Carousel's set-up is 6.9, 7.1 and 5.6 times. Seed 831 has six dead leaders in a row
+at the crash. Four cost a timeout each: nobody probes them before the first TC, one has a reserved view, and after M without a commit only a silence of M counts. The last two waits carry the proofs above.
+
 ## Figures
 
 Simulated, without an advisor, for seeds 701 to 703.

@@ -78,3 +78,32 @@ The longest commit gap in seconds for seeds 701 to 703, at the default load, wit
 
 During the ten passes the 150 nodes commit less than the offered 20,000 commands/s, and the mean latency is 47 to 55 s.
 We did not isolate the cause.
+
+## Restarted nodes keep a short timeout
+
+After later changes, the 150 nodes' longest gap had grown to 24, 40 and 39 s (seeds 811 to 813). A view with 30 abstaining nodes is blocked once the next 30 go down, and ends at the
+21st timeout of the others. Those had grown to 3 s and more, so the view ended only with the next restart, and the following one was blocked in turn. The group that restarted last should
+still have had the base timeout, but the views in which it abstained had added up to five steps each.
+
+6. A failed view in which the node abstained leaves its timeout and window unchanged, unless a QC or a second expiry followed the first expiry.
+7. A collector aggregates n − q + 1 timeouts also in the two views after a notice.
+
+Only a node's own restart triggers rule 6, for the two views that the progress deadline already excludes. Rule 7 allows nothing that one false notice did not. The abstention is unchanged.
+
+| Rules | Longest gap in the first 130 s, seeds 812 and 813 |
+|---|---|
+| Before | 39.9 for seed 812 |
+| A node without samples takes no five steps for a large block | 23.8, 19.4 |
+| No node ever takes five steps, which breaks the deadline on slow networks | 12.1, 13.6 |
+| Rule 6 | 19.5, 14.9 |
+| **Rules 6 and 7**, in all 260 s | 12.4, 13.5; 17.1 for seed 811 |
+
+| Case, seeds 831 to 833 | Result, s |
+|---|---|
+| 150 nodes, ten passes | 15.9, 11.3, 11.3 |
+| 1,000 nodes, one pass | 7.8, 8.3, 9.5 |
+| Four nodes | 3.6, 3.6, 3.8 |
+| The first commit after a restart of all 1,000 | 2.4, 2.1, 2.4 |
+
+In the gap of 17.1 s, three leaders were down before anyone could suspect them. Each such leader costs one cycle of 4 s, and a fifth of the leaders are down. A leader could resign as soon as its votes and
+the notices form a quorum, but f false notices would then end the views of correct leaders. The mean latency during the ten passes is still 42 to 49 s at 20,000 commands/s, and 4 to 5 s at 2,000.
