@@ -12,7 +12,7 @@ from gact.core.effects import Multicast, Persist
 from gact.replication.messages.blocks import Proposal
 from gact.replication.messages.payloads import PayloadQuery, PayloadResponse, Piece, PieceQuery
 from gact.replication.messages.rounds import Vote
-from gact.replication.messages.sync import SyncQuery
+from gact.replication.messages.sync import SyncQuery, SyncResponse
 from gact.replication.payloads import coders
 from gact.replication.payloads.piece_sender import PIECE_ORIGINS, build_transmissions
 from gact.replication.payloads.relay_tree import RelayTree
@@ -251,6 +251,17 @@ def test_zone_whose_relays_deliver_nothing_follows_by_the_pieces_of_another_zone
     network.run_to_round(8)
     assert all(len(list_stored_proposals(network, number)) == 28 for number in range(2, 6))
     assert not network.list_sent(SyncQuery)
+
+
+def test_node_whose_repairs_keep_failing_pauses_them():
+    network = build_loaded_network()
+    leaders = [network.get_leader(view) for view in range(1, 6)]
+    node = min(set(range(24)) - set(leaders))
+    types = Piece | Proposal | PayloadResponse | SyncResponse
+    network.drop_messages(lambda _, target, message: target == node and isinstance(message, types))
+    network.run_to_round(18)
+    assert network.list_sent(Piece)[-1].header.round >= 17
+    assert {query.round for query in network.list_sent(PieceQuery, node)} == set(range(2, 9))
 
 
 def test_relay_answers_for_an_earlier_round_after_a_later_one():

@@ -36,8 +36,11 @@ _MAX_LATE_ROUND_COUNT = 8  # a node that awaits pieces for longer asks for no wh
 _MAX_QUERY_COUNT = 8  # per repair
 _QUERIES_PER_PIECE = 3  # with f faulty relays, about a third of the queries get an answer
 _REMOTE_TIMEOUT_COUNT = 2  # how long a zone is suspected
+_MAX_FAILURE_COUNT, _RETRY_ROUND_COUNT = 5, 64  # repairs pause between these counts of rounds
 _ROUND_BIT_COUNT = 60 // REPAIR_ROUND_COUNT
 
+_FAILURE_COUNT = Register("unrepaired_round_count")  # consecutive ones
+_PAUSE_EXPIRY = Register("repair_pause_expiry_us")
 _REMOTE_EXPIRY = Register("remote_repair_expiry_us")
 _ANSWERED_ROUNDS = Table("answered_piece_rounds")  # by requester; the low bits of each recent one
 _STRIPE_SELECTION = Routine("stripe_selection", has_mailbox=False)
@@ -56,17 +59,26 @@ def request_pieces(replica: Replica) -> None:
 def resume_repair(replica: Replica, round_number: int) -> None:
     """The round is certified, so other nodes have the striped payload that this one lacks."""
     environment, collection = replica.environment, COLLECTIONS[round_number % OPEN_ROUND_COUNT]
+    _record_outcome(replica, _lacks_payload(replica, list_repair_rounds(replica)[0]))
     time_us = environment[collection.repair_us]
     set_repair_time(
         replica, collection, select_value(flag_less(time_us, NEVER), time_us, environment.now_us)
     )
 
 
+def _record_outcome(replica: Replica, has_failed: bool) -> None:
+    """If repairs keep failing, the node's own link is slow, and their answers only add to it."""
+    environment = replica.environment
+    count = environment[_FAILURE_COUNT] = environment[_FAILURE_COUNT] + 1 if has_failed else 0
+    is_paused = flag_less(_MAX_FAILURE_COUNT, count % _RETRY_ROUND_COUNT)
+    environment[_PAUSE_EXPIRY] = is_paused * (environment.now_us + replica.config.base_timeout_us)
+
+
 def _repair_round(replica: Replica, collection: Collection, round_number: int) -> int:
     """Send the queries that are due, and return the time of the next ones."""
     environment, layout = replica.environment, replica.shared.relay_tree.stripe_layout
     has_remote_copy = len(layout.zones) > 1 and round_number <= replica.entry.high_qc.round
-    if not _lacks_payload(replica, round_number):
+    if not _lacks_payload(replica, round_number) or environment.now_us < environment[_PAUSE_EXPIRY]:
         return NEVER
     if len(layout.groups) == 1 and get_overdue_round(replica) < replica.entry.high_qc.round:
         return NEVER  # only its own relays could answer, whose pieces are merely late
