@@ -50,9 +50,9 @@ def confirm_results(
     ] = None,
     ray_address: RayOption = None,
 ) -> None:
-    """Repeat the worst simulated harm on live nodes, and show both results.
+    """Repeat the worst simulated harm on live nodes.
 
-    It runs only the harm's episode, with fewer nodes if the hosts cannot carry all.
+    It runs only its episode, with fewer nodes if the hosts need that, and shows both results.
     """
     import msgspec
 
