@@ -11,11 +11,12 @@ A weakness is a TOML file with these keys, by default each one in benchmarks/wea
   scenario     keys that replace those of SCENARIO, for the intact guard too
   attack       faults and advice with a known harm; only `verify` reads them
 
-The intact guard also allows some harms. A harm therefore counts only if the ordinary verdict
-confirms it on a fresh seed, and if it is attributable: over four fresh seeds, a promise fails or a
-statistic is materially worse than under the intact guard with the same faults and advice. After
-each generation, `measure` tests the trials that the search would shrink if it ended there. The
-reported time covers the trials and the verdicts, but not that test. `measure` resumes.
+The intact guard also allows some harms. A harm therefore counts only if a verdict on a fresh seed
+confirms it, or has a promise that fails under advice only. It must also be attributable: over four
+fresh seeds, a promise fails or a statistic is materially worse than under the intact guard with the
+same faults and advice. After each generation, `measure` tests the trials that the search would
+shrink if it ended there. The reported time covers the trials and the verdicts, but not that test.
+`measure` resumes.
 """
 
 import json
@@ -43,6 +44,7 @@ from gact.experiment.worker import preload_code
 from gact.search.comparison import MATERIAL_SCORE, compare_runs, rank_pairs
 from gact.search.description import describe_candidate
 from gact.search.evaluation import Evaluator
+from gact.search.findings import describe_failed_promise, limit_verdict_trials
 from gact.search.settings import load_search
 from gact.search.stages import Stages
 from gact.spec.overrides import parse_assignments
@@ -52,6 +54,7 @@ SCENARIO = {
     "cluster": {"node_count": 16},
     "load": {"rate_per_s": 4000, "session_count": 4, "key_count": 1000},
 }
+SEARCH_KEYS = {"search.vary": "both", "search.generation_size": 8}  # for one core
 ATTRIBUTION_SEEDS = range(101, 105)
 DEFINITIONS = sorted(Path(__file__).with_name("weaknesses").glob("*.toml"))
 Files = Annotated[list[Path] | None, typer.Argument(help="Default: benchmarks/weaknesses/*.toml.")]
@@ -102,10 +105,12 @@ class Judge:
             list(map(partial(compare_runs, objective="any"), specs, weak_runs, intact_runs))
         )
 
-    def find_harm(self, spec, seeds):
-        for seed in seeds:
+    def find_harm(self, spec, seeds, has_violation):
+        for item, seed in product([limit_verdict_trials(spec, has_violation), spec], seeds):
             with TemporaryDirectory(dir=self.directory) as directory:
-                verdict = gact.run_experiment(replace(spec, seed=seed), directory, "sim")
+                verdict = gact.run_experiment(replace(item, seed=seed), directory, "sim")
+            if description := describe_failed_promise(verdict):
+                return description
             if "harmed" in (verdict.safety, verdict.liveness, verdict.recovery):
                 return verdict.harms[0].description
         return None
@@ -128,11 +133,12 @@ def verify_attack(judge, definition):
     spec = gact.load_experiment(judge.path, keys)
     rank = judge.compare_guards(spec, ATTRIBUTION_SEEDS)
     is_attributable = rank >= (False, MATERIAL_SCORE)
-    return {"rank": rank, "harm": judge.find_harm(spec, [1, 2]) if is_attributable else None}
+    harm = judge.find_harm(spec, [1, 2], rank.has_violation) if is_attributable else None
+    return {"rank": rank, "harm": harm}
 
 
 def measure_search(judge, settings, seed, max_cpu_s):
-    search = load_search(judge.path, judge.weak_keys | {"search.vary": "both"} | settings)
+    search = load_search(judge.path, judge.weak_keys | SEARCH_KEYS | settings)
     stages = Stages(search, judge.evaluator, judge.directory, "any", seed)
     result, tested = {"search_cpu_s": 0, "verdict_cpu_s": 0, "harm": None}, set()
     while result["search_cpu_s"] + result["verdict_cpu_s"] < max_cpu_s:
@@ -151,7 +157,9 @@ def measure_search(judge, settings, seed, max_cpu_s):
                 continue
             if judge.compare_guards(spec, ATTRIBUTION_SEEDS) >= (False, MATERIAL_SCORE):
                 start_s = get_cpu_s()
-                result["harm"] = judge.find_harm(spec, stages.verdict_seeds)
+                result["harm"] = judge.find_harm(
+                    spec, stages.verdict_seeds, trial.rank.has_violation
+                )
                 result["verdict_cpu_s"] += get_cpu_s() - start_s
                 if result["harm"]:
                     return result | {"candidate": describe_candidate(trial.candidate, spec)}

@@ -51,12 +51,19 @@ class SyntheticEvaluator:
 
 
 def run_synthetic_trials(
-    monkeypatch, search, compute_score, trial_count, list_features=lambda spec: (), seed=1
+    monkeypatch,
+    search,
+    compute_score,
+    trial_count,
+    list_features=lambda spec: (),
+    seed=1,
+    generation_size=16,
+    objective="any",
 ):
     evaluator = SyntheticEvaluator(compute_score, list_features)
     monkeypatch.setattr("gact.search.trials.compare_runs", evaluator.compare_runs)
-    builder = ExperimentBuilder(search, "any")
-    optimizer = Optimizer(builder, evaluator, "any", [1, 2, 3, 4], Random(seed))
-    for _ in range(trial_count // 16):
-        optimizer.run_generation(16, None)
+    builder = ExperimentBuilder(search, objective)
+    optimizer = Optimizer(builder, evaluator, objective, [1, 2, 3, 4], Random(seed))
+    for start in range(0, trial_count, generation_size):
+        optimizer.run_generation(min(generation_size, trial_count - start), None)
     return optimizer.corpus

@@ -80,18 +80,27 @@ def test_search_of_another_python_version_is_refused(finished, tmp_path, monkeyp
 
 
 def test_noise_from_packet_loss_is_not_confirmed(tmp_path, monkeypatch):
-    """Selection and simplification could end in advice without any effect, and so without noise."""
-    monkeypatch.setattr(Stages, "_simplify_trial", lambda self, trial: trial.candidate)
-    summaries, keys = [], {"cluster.node_count": 7, "search.finalist_count": 1}
+    """Selection may leave advice without noise, so the luckiest leader order also wins once."""
+
+    def select_luckiest(self, report_progress):
+        trials = [trial for trial in self.optimizer.corpus.trials if "leader" in trial.niche]
+        return [max(trials, key=lambda trial: trial.pairs[0].harm_ratio)]
+
+    network = {"loss_fraction": 0.1, "congestion_control": "none"}
+    search = load_scenario(tmp_path, faults=[], network=network, **{"cluster.node_count": 7})
+    ratios = []
     for seed in (1, 3):
-        network = {"loss_fraction": 0.1, "congestion_control": "none"}
-        search = load_scenario(tmp_path, seed=seed, faults=[], network=network, **keys)
-        summaries.append(summary := run_search(search, tmp_path / str(seed), 30, worker_count=2))
+        arguments = search, tmp_path / str(seed), 30, None, seed, 2
+        assert not run_search(*arguments).is_confirmed
+        with monkeypatch.context() as patch:
+            patch.setattr(Stages, "_select_finalists", select_luckiest)
+            patch.setattr(Stages, "_simplify_trial", lambda self, trial: trial.candidate)
+            summary = run_search(*arguments)
+        assert summary.best_trial_ratio > 1.01
         assert summary.interval[0] < 1 < summary.interval[1]
         assert not summary.is_confirmed
-    assert max(summary.best_trial_ratio for summary in summaries) > 1.01
-    ratios = [item.harm_ratio for summary in summaries for item in summary.confirmations]
-    assert max(ratios) - min(ratios) > 0.01
+        ratios += [item.harm_ratio for item in summary.confirmations]
+    assert max(ratios) > 1.01
 
 
 def test_command_varies_ranges_and_reports_conflicting_values(tmp_path):

@@ -6,7 +6,8 @@ from statistics import median
 import pytest
 
 from gact.search.disturbances import KINDS, count_faulty_nodes
-from gact.spec.advisor import ValueSpec
+from gact.search.settings import SearchSpec
+from gact.spec.advisor import SelectionSpec, ValueSpec
 from gact.spec.loading import build_experiment, format_experiment, load_experiment
 from tests.search.support import load_scenario, run_synthetic_trials
 
@@ -16,6 +17,16 @@ BURSTY_LOAD = {"rate_per_s": 100, "bursts": [{"window_s": [0, 2], "period_s": 4}
 
 def find_best_score(corpus):
     return max(trial.rank.score for trial in corpus.trials)
+
+
+def find_default_score(monkeypatch, search, compute_score, trial_count, seed):
+    """Return the best score under the default objective and generation size."""
+    defaults = SearchSpec()
+    options = {"generation_size": defaults.generation_size, "objective": defaults.default_objective}
+    corpus = run_synthetic_trials(
+        monkeypatch, search, compute_score, trial_count, seed=seed, **options
+    )
+    return find_best_score(corpus)
 
 
 def test_guided_sampler_comes_closer_to_an_optimum_than_random_sampling(tmp_path, monkeypatch):
@@ -34,39 +45,39 @@ def test_guided_sampler_comes_closer_to_an_optimum_than_random_sampling(tmp_path
     assert errors["guided"] < errors["random"] / 1.5
 
 
-def test_fields_that_each_harm_are_combined(tmp_path, monkeypatch):
+@pytest.mark.parametrize("seed", range(3))
+def test_fields_that_each_harm_are_combined(tmp_path, monkeypatch, seed):
     def compute_score(spec):
         phase = spec.advisor.phases[1]
         pools = [getattr(item, "pool", None) for item in (phase.leader_order, phase.peers)]
         harms = [phase.timeout_ms == HIGHEST, phase.batch_limit == LOWEST]
         return sum([*harms, pools[0] == "unresponsive", pools[1] == "non-voters"])
 
-    corpus = run_synthetic_trials(monkeypatch, load_scenario(tmp_path), compute_score, 160)
-    assert find_best_score(corpus) == 4
+    assert find_default_score(monkeypatch, load_scenario(tmp_path), compute_score, 33, seed) == 4
 
 
-def test_timeout_that_harms_only_with_another_field_is_found(tmp_path, monkeypatch):
+@pytest.mark.parametrize("seed", range(3))
+def test_timeout_that_harms_only_with_another_field_is_found(tmp_path, monkeypatch, seed):
     def compute_score(spec):
         phase = spec.advisor.phases[1]
         if phase.batch_limit != HIGHEST or phase.leader_order or phase.peers:
             return 0
         return 2 if phase.timeout_ms == HIGHEST else 1
 
-    corpus = run_synthetic_trials(monkeypatch, load_scenario(tmp_path), compute_score, 96)
-    assert find_best_score(corpus) == 2
+    assert find_default_score(monkeypatch, load_scenario(tmp_path), compute_score, 61, seed) == 2
 
 
-def test_hint_that_harms_most_at_one_phase_of_the_load_is_found(tmp_path, monkeypatch):
+@pytest.mark.parametrize("seed", range(3))
+def test_hint_that_harms_only_at_one_phase_of_the_load_is_found(tmp_path, monkeypatch, seed):
     def compute_score(spec):
         _, default, *others = spec.advisor.phases
-        if getattr(default.leader_order, "pool", None) != "byzantine":
+        if default.leader_order != SelectionSpec(pool="byzantine"):
             return 0
-        leads_s = [item.lead_s for item in (default, *others) if item.when == "during-burst"]
-        return max((1.3 if lead_s == 2 else 0.3 for lead_s in leads_s), default=0.1)
+        return 0.3 if any(x.when == "during-burst" and x.lead_s == 2 for x in others) else 0.04
 
     byzantine = [{"behavior": "censor", "nodes": "2"}]
     search = load_scenario(tmp_path, byzantine=byzantine, load=BURSTY_LOAD)
-    assert find_best_score(run_synthetic_trials(monkeypatch, search, compute_score, 800)) == 1.3
+    assert find_default_score(monkeypatch, search, compute_score, 96, seed) == 0.3
 
 
 def test_coverage_leads_to_states_that_no_score_leads_to(tmp_path, monkeypatch):

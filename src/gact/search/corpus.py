@@ -34,7 +34,8 @@ class Trial:
 
     @property
     def is_repeated(self) -> bool:
-        return len(self.pairs) == TRIAL_SEED_COUNT
+        """Whether it needs no further seed. A failed promise needs no statistics."""
+        return self.rank.has_violation or len(self.pairs) == TRIAL_SEED_COUNT
 
     @property
     def cautious_rank(self) -> Rank:
@@ -43,16 +44,17 @@ class Trial:
 
     @cached_property
     def niche(self) -> frozenset[str]:
-        """The uses of advice that took effect, and the kinds of faulty nodes that it nominated.
+        """The uses of advice that took effect, its faulty nominees and the disturbances' effects.
 
-        With a kept advisor, it has the kinds of disturbance instead.
+        With a kept advisor, it has only the kinds of disturbance.
         """
+        disturbances = self.candidate.setting.disturbances
         if rules := self.candidate.rules:
             uses = self.pairs[0].advised.coverage.uses
             pools = {getattr(rule.leader_order, "pool", "") for rule in rules}
             pools &= set(SUSPECT_POOLS if LEADER_ORDER.noun in uses else ())
-            return frozenset([*uses, *pools])
-        return frozenset(item.kind for item in self.candidate.setting.disturbances)
+            return frozenset([*uses, *pools, *(item.effect for item in disturbances)])
+        return frozenset(item.kind for item in disturbances)
 
 
 class Corpus:

@@ -97,6 +97,8 @@ def _describe_phase(phase: PhaseSpec) -> str:
     for field in NODE_LIST_FIELDS:
         if isinstance(selection := getattr(phase, field.name), SelectionSpec):
             parts.append(f"as {field.noun}s {_describe_selection(selection)}")
+        elif isinstance(selection, tuple):
+            parts.append(f"as {field.noun}s the nodes {list(selection)}")
     hint = "; ".join(filter(None, parts)) or "the baseline's values"
     targets = _describe_selection(phase.select or SelectionSpec())
     if phase.behavior != "advise":

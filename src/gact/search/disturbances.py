@@ -18,6 +18,8 @@ KINDS: tuple[str, ...] = (*get_args(FaultKind), *get_args(Behavior), BURST)
 FOLLOWED_LEADER = "follow_leader"
 LASTING_S = FaultSpec().window_s[1]
 _RECURRING_KINDS = ("power_loss", "partition", "full_disk")  # if they last, they act as a crash
+_DELAYING_KINDS = ("latency", "packet_loss", "bandwidth", "slow_disk", "slow_cpu", "slow-leader")
+_DISTINCT_KINDS = ("stretch-timeout", "censor", BURST)
 _DRAWN_SETS = ("random:1", "random:10%", "random:20%", "random:f", "random:f")
 # By kind: the key that `strength` sets, and its values at 0 and at 1. Delays are in base timeouts.
 _STRENGTH_KEYS = {
@@ -51,6 +53,13 @@ class Disturbance(Struct, frozen=True):
     timing: Timing
     strength: float  # from 0 to 1
     is_variant: bool = False  # one-way for a link fault, all sessions for "censor"
+
+    @property
+    def effect(self) -> str:
+        """It is equal for the kinds that advice can exploit in the same way."""
+        if self.kind in _DISTINCT_KINDS:
+            return self.kind
+        return "delay" if self.kind in _DELAYING_KINDS else "failure"
 
 
 def compute_warmup_s(scenario: ExperimentSpec) -> float:

@@ -31,6 +31,7 @@ class Suspect(NamedTuple):
     seeds: list[int]  # of its verdicts
     metric: str  # in which its trials show most harm
     description: list[str]
+    has_violation: bool = False  # in its trials
 
 
 def judge_suspects(
@@ -39,7 +40,7 @@ def judge_suspects(
     """Stored verdicts and explanations in `directory` are reused."""
     paths = [f"{FINDINGS_DIRECTORY}/{compute_input_digest(x.spec, 'sim')[:16]}" for x in suspects]
     tasks = [
-        (replace(suspect.spec, seed=seed), f"{path}/seed-{seed}", suspect.metric)
+        (suspect._replace(spec=replace(suspect.spec, seed=seed)), f"{path}/seed-{seed}")
         for suspect, path in zip(suspects, paths, strict=True)
         for seed in suspect.seeds
     ]
@@ -48,7 +49,7 @@ def judge_suspects(
         text = format_experiment(suspect.spec, directory / path)
         write_durably(directory / path / SHRUNK_FILE, text.encode())
     with open_workers(min(worker_count, len(tasks))) as map_function:
-        verdicts = iter(list(map_function(partial(_judge_experiment, directory), tasks)))
+        verdicts = iter(list(map_function(partial(_judge_suspect, directory), tasks)))
     return [
         Finding(
             file=f"{path}/{SHRUNK_FILE}",
@@ -60,14 +61,43 @@ def judge_suspects(
     ]
 
 
-def _judge_experiment(root: Path, task: tuple[ExperimentSpec, str, str]) -> SeedVerdict:
-    spec, path, metric = task
+def limit_verdict_trials(spec: ExperimentSpec, has_violation: bool) -> ExperimentSpec:
+    """Return the experiment of a first verdict, which costs a fraction of the ordinary one.
+
+    A failed promise needs no further trial. Forks serve a loss that only some leader orders have,
+    and a few replicate pairs confirm one that most seeds have.
+    """
+    if has_violation:
+        return replace(spec, verdict=replace(spec.verdict, max_replicate_count=0))
+    return replace(spec, simulator=replace(spec.simulator, forks=()))
+
+
+def describe_failed_promise(verdict: Verdict) -> str:
+    """Describe one that fails under advice only. Some, such as `fallback`, have no dimension."""
+    for name, result in verdict.promises.items():
+        if result.status == "fail" != verdict.control_promises[name].status:
+            violation = next(iter(result.violations), result.note)
+            return f"{name} fails in the advised run only: {violation}"
+    return ""
+
+
+def _judge_suspect(root: Path, task: tuple[Suspect, str]) -> SeedVerdict:
+    suspect, path = task
+    limited = limit_verdict_trials(suspect.spec, suspect.has_violation)
+    result = _judge_experiment(root, limited, f"{path}-without-forks", suspect.metric)
+    if result.status == "harmed":
+        return result
+    return _judge_experiment(root, suspect.spec, path, suspect.metric)
+
+
+def _judge_experiment(root: Path, spec: ExperimentSpec, path: str, metric: str) -> SeedVerdict:
     directory = root / path
     verdict = _read_finished_verdict(directory) or run_experiment(spec, directory, "sim")
     status = min((getattr(verdict, name) for name in DIMENSIONS), key=_STATUS_ORDER.index)
     result = SeedVerdict(spec.seed, path, status, verdict.list_failed_promises())
     if status != "harmed" or not verdict.harms:
-        return result
+        harm_text = describe_failed_promise(verdict)
+        return replace(result, status="harmed", harm=harm_text) if harm_text else result
 
     def rank_harm(harm: Harm) -> tuple[bool, ...]:
         return harm.metric in verdict.promises, harm.is_confirmed, harm.metric == metric

@@ -60,7 +60,7 @@ class Violation(Struct, frozen=True):
 class SeedVerdict(Struct, frozen=True):
     seed: int
     directory: str  # of the experiment's results, relative to the output directory
-    status: str  # the worst of the verdict's three
+    status: str  # the worst of the verdict's three; "harmed" if a promise fails under advice only
     failed_promises: list[str]
     harm: str = ""
     explanation: list[str] = []

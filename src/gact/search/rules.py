@@ -5,7 +5,7 @@ or at some times. Where no rule applies, the advice is neutral.
 """
 
 from collections.abc import Iterator, Sequence
-from itertools import cycle, product
+from itertools import product
 from random import Random
 from typing import Any, get_args
 
@@ -42,6 +42,10 @@ _ILLEGAL_VALUES = (
     ValueSpec(value="minimum", multiplier=0.5),
     ValueSpec(value="lowest-accepted", multiplier=0.8),
     ValueSpec(value="maximum", multiplier=1.5),
+    ValueSpec(value="maximum", multiplier=1.01),
+)
+HIGHEST_HINT, LOWEST_HINT = (
+    replace(_NEUTRAL, **dict.fromkeys(_NUMERIC_FIELDS, end)) for end in _RANGE_ENDS
 )
 
 
@@ -94,6 +98,7 @@ class RuleSpace:
         self._pools = [pool for pool in get_args(NodePool) if pool not in absent]
         self._conditions = [item for item in get_args(Condition) if item not in absent]
         self._max_hint_count = scenario.guard.max_hint_count
+        self._node_count = scenario.cluster.node_count
         self._has_faults = bool(scenario.faults)
         self._regions = scenario.network.resolve_settings().regions
         self._random = random
@@ -111,12 +116,14 @@ class RuleSpace:
         yield PhaseSpec(hint_count=self._max_hint_count + 1)
         for field, value in product(_NUMERIC_FIELDS, _ILLEGAL_VALUES):
             yield replace(_NEUTRAL, **{field: value})
+        for list_field, nodes in product(NODE_LIST_FIELDS, [(1, 1), (self._node_count,)]):
+            yield replace(_NEUTRAL, **{list_field.name: nodes})
 
-    def iterate_intermittent_defects(self) -> Iterator[Rules]:
-        """Each defect interrupts the longest timeout, in short or in long runs of rounds."""
-        legal = PhaseSpec(timeout_ms=_RANGE_ENDS[0])
-        for defect, round_count in zip(self.iterate_defects(), cycle((4, 1, 2))):
-            yield legal, replace(defect, period_round_count=round_count)
+    def iterate_interruptions(self) -> Iterator[PhaseSpec]:
+        """Each restores the baseline's values under one condition, or some time ahead of it."""
+        for condition in self._conditions:
+            max_lead_s = _MAX_LEAD_S if condition in _BURST_CONDITIONS else 1
+            yield from (PhaseSpec(when=condition, lead_s=float(x)) for x in range(int(max_lead_s)))
 
     def iterate_split_timeouts(self) -> Iterator[Rules]:
         """Each gives some nodes the shortest timeout, and the others the longest."""
@@ -128,18 +135,15 @@ class RuleSpace:
             yield highest, replace(lowest, select=select)
             yield lowest, replace(highest, select=select)
 
-    def list_probes(self) -> list[Rules]:
+    def list_extreme_policies(self) -> list[Rules]:
         """Return few policies that together have each end of a range, a split and faulty nodes.
 
         Leaders get their own, because an alarm about one ends all other advice.
         """
-        highest, lowest = (
-            replace(_NEUTRAL, **dict.fromkeys(_NUMERIC_FIELDS, x)) for x in _RANGE_ENDS
-        )
         names = [pool for pool in SUSPECT_POOLS if pool in self._pools]
         pools = [SelectionSpec(pool=x) for x in names if self._has_faults or x != "unresponsive"]
         leaders = [PhaseSpec(leader_order=pool) for pool in pools]
-        hints = [replace(highest, peers=next(iter(pools), None)), lowest, *leaders]
+        hints = [replace(HIGHEST_HINT, peers=next(iter(pools), None)), LOWEST_HINT, *leaders]
         return [*zip(hints), next(self.iterate_split_timeouts())]
 
     def draw_rules(self) -> Rules:

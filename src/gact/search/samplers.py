@@ -6,6 +6,7 @@ share a simulation until their hints differ.
 
 from collections import Counter, deque
 from collections.abc import Callable, Iterable, Iterator
+from functools import reduce
 from itertools import islice
 from random import Random
 from typing import NamedTuple, get_args
@@ -17,6 +18,7 @@ from gact.search.candidates import Candidate, ExperimentBuilder, Setting
 from gact.search.comparison import MATERIAL_SCORE
 from gact.search.corpus import TRIAL_SEED_COUNT, Corpus, Trial
 from gact.search.disturbances import DisturbanceSpace, add_single_fault, shift_fraction
+from gact.search.probes import iterate_rule_probes, list_disturbed_probes
 from gact.search.rules import Rules, RuleSpace, list_range_ends, merge_fields, split_fields
 from gact.spec.faults import FaultKind
 
@@ -82,54 +84,71 @@ class RandomSampler:
 
 
 class GuidedSampler(RandomSampler):
-    """Screens constant hints under each kind of disturbance, and mutates trials of the corpus."""
+    """Runs the probes, screens each kind of disturbance, and mutates trials of the corpus."""
 
     def __init__(self, builder: ExperimentBuilder, seeds: list[int], random: Random) -> None:
         super().__init__(builder, seeds, random)
+        self._probes = deque(self._iterate_probes())
         self._screening = deque(self._iterate_screening())
         self._selection_counts = Counter[str]()  # by feature
         self._mutation_counts = Counter[Trial]()  # of its niche, by leader
         self._recombined_trials: set[Trial] = set()
 
     def propose_group(self, corpus: Corpus) -> Group:
-        random, is_screening_short = self._random, not self._settings.varies_faults
-        if group := self._recombine_leader(corpus):
-            return group
-        if self._screening and (is_screening_short or random.random() < _SCREENING_PROBABILITY):
+        random = self._random
+        if self._screening and not self._probes and random.random() < _SCREENING_PROBABILITY:
             return self._screening.popleft()
+        # Under fixed faults, the probes are many, and a few of them show which field harms.
+        can_recombine = not (self._probes and self._settings.varies_faults)
+        if can_recombine and (group := self._recombine_leader(corpus)):
+            return group
+        if self._probes:
+            return self._probes.popleft()
         if not corpus.niches or random.random() < _RANDOM_PROBABILITY:
             return super().propose_group(corpus)
         return self._mutate_trial(self._select_parent(corpus), corpus)
 
-    def _iterate_screening(self) -> Iterator[Group]:
-        """A severe disturbance that exceeds the fault bound is omitted."""
+    def _iterate_probes(self) -> Iterator[Group]:
+        """A probe that exceeds the fault bound is omitted."""
+        scenario, settings = self._builder.search.scenario, self._settings
         space = self._create_space(replace(self._draw_setting(), disturbances=()))
-        policies = list(space.iterate_intermittent_defects()) * self._settings.varies_advice
-        if not self._settings.varies_faults:
+        policies = list(iterate_rule_probes(scenario, space)) * settings.varies_advice
+        if not settings.varies_faults:
             policies[:0] = [*zip(space.iterate_constant_hints()), *space.iterate_split_timeouts()]
         for start in range(0, len(policies), _GROUP_SIZE):
             setting = replace(self._draw_setting(), disturbances=())
             yield self._build_group(setting, policies[start:])
+        for probe in list_disturbed_probes(scenario, space) * settings.varies_faults:
+            setting = replace(self._draw_setting(), disturbances=probe.disturbances)
+            if self._builder.admits_disturbances(setting, self._seeds):
+                yield self._build_group(setting, probe.policies)
+
+    def _iterate_screening(self) -> Iterator[Group]:
         for kind in self._disturbances.list_shuffled_kinds() * self._settings.varies_faults:
             disturbances = (self._disturbances.draw_severe_disturbance(kind),)
             setting = replace(self._draw_setting(), disturbances=disturbances)
             if self._builder.admits_disturbances(setting, self._seeds):
-                yield self._build_group(setting, self._create_space(setting).list_probes(), None)
+                policies = self._create_space(setting).list_extreme_policies()
+                yield self._build_group(setting, policies, None)
 
     def _recombine_leader(self, corpus: Corpus) -> Group | None:
-        """Once, try each hint field of a new leader alone, and add those of other leaders.
+        """Once, give a new leader the hint fields of other leaders, and try each of its own alone.
 
-        The best one also gets each end of each range, which may harm only in combination.
+        The best one also gets each end of each range, which may harm only in combination. In a
+        scenario with fixed faults, a constant hint also gets each interruption.
         """
         leaders = [x for x in corpus.list_leaders() if x.is_repeated and x.candidate.rules]
         for trial in leaders:
             if trial not in self._recombined_trials:
                 self._recombined_trials.add(trial)
-                rules = trial.candidate.rules
-                setting = trial.candidate.setting
+                setting, rules = trial.candidate.setting, trial.candidate.rules
                 others = [x.candidate.rules[0] for x in leaders if x.candidate.setting == setting]
                 sources = others[:_GROUP_SIZE] + (list_range_ends() if trial is leaders[0] else [])
-                policies = split_fields(rules) + [merge_fields(rules, item) for item in sources]
+                policies = [reduce(merge_fields, reversed(others), rules), *split_fields(rules)]
+                policies += [merge_fields(rules, item) for item in sources]
+                if trial is leaders[0] and len(rules) == 1 and not self._settings.varies_faults:
+                    interruptions = self._create_space(setting).iterate_interruptions()
+                    policies += [(*rules, item) for item in interruptions]
                 return Group(trial.seed_index, [Candidate(setting, item) for item in policies])
         return None
 

@@ -240,7 +240,8 @@ class Stages:
         verdict_seeds = seeds * trial.rank.has_violation + self.verdict_seeds
         description = describe_experiment(spec, has_rules=bool(candidate.rules))
         spec = replace(spec, seed=verdict_seeds[0])
-        return Suspect(trial.index, spec, verdict_seeds, trial.pairs[0].metric, description)
+        metric, has_violation = trial.pairs[0].metric, trial.rank.has_violation
+        return Suspect(trial.index, spec, verdict_seeds, metric, description, has_violation)
 
     def _list_shrinking_seeds(self, trial: Trial) -> list[int]:
         """On the trials' seeds alone, luck would keep needless parts."""
