@@ -40,3 +40,33 @@ The table's growth paused nodes too. Rows and keys now grow by `mremap`. Larger 
 blocks, while the old ones fill from a third to at most a half.
 
 One pause remains proportional to the state: the last chunk points the unchanged keys into the new snapshot.
+Another sums the values' sizes at its start. No step of a node took more than 0.11 s of CPU, which was the one that
+freed the previous generation.
+
+## Result
+
+Four live nodes, 100,000 commands/s with uniform keys, on a 32-core VM with a load average of 40 to 90. Each row is one run.
+
+| Case | Longest commit gap | Mean latency | p99 |
+|---|---|---|---|
+| Before: 10 million preloaded keys, 20 s | 2,933 ms | 1,845 ms | 3,768 ms |
+| The same keys for 300 s, with two snapshots | 978 ms | 753 ms | 1,070 ms |
+| The same for 280 s, without the heap trim | 586 ms | 795 ms | 1,086 ms |
+| No preload, growing to about 12 million keys in 140 s | 543 ms | 789 ms | 1,061 ms |
+| The simulator, 10 million keys, 300 s | 425 ms | 648 ms | 844 ms |
+
+The first 20 s run after the change had a gap of 896 ms and a p99 of 4,231 ms, while its nodes waited for CPU.
+
+The gap of 978 ms was a surprise: `malloc_trim` took 0.46 to 0.72 s to return the 2 GB that a checkpoint had freed, and
+the next interval needed them again. A node whose snapshot has more than 64 chunks no longer trims.
+
+The simulator is 18% below the live mean and 22% below the p99. It runs the same delayed naming and charges the
+checkpoint's write. It does not charge the copying, which a live node does while it is idle, so it is optimistic about
+a node without idle time.
+
+## The cost for small states
+
+Old and new code shared one core, and executed 8,000 commands a block on 100,000 keys. The first version took 8 to 13%
+longer. One copy for values that are adjacent in the previous snapshot made snapshots as fast as before. Summing the
+values' sizes at the snapshot, instead of at each put, left -1 to +3% at the default skew, and +6% at Zipf 0.8. That
+is at most 17 µs per block at the default skew. A whole simulation was not timed.

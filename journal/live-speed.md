@@ -198,3 +198,39 @@ from a spike every 10 s above a level of 1.1 s; we did not isolate its cause. It
 
 - Batch verification of the 16 Ed25519 signatures. We found no maintained binding that has it.
 - Fewer, longer runs, as measured above.
+
+## Third pass
+
+The target was 0.7 times the CPU of 3562ee88 at 150 nodes. It is not met. The VM had a load average of 30 to 90, and
+every alternating pair of 150-node runs had a saturated run, at 15 to 40 ms per node-round. So the figures below come from
+small clusters that ran at the same time. Such pairs agree within about 2%.
+
+| Version | Nodes | ms per node-round | 3562ee88 beside it |
+|---|---|---|---|
+| Before this pass | 40 | 17.8 | 16.9 |
+| With the changes that were kept | 24 | 15.3, 14.9, 15.7 | 15.8, 14.9, 15.8 |
+| With Ed25519 tables too (fb089874 and later) | 24 | 14.2, 14.1, 14.5 | 15.8, 15.6, 16.1 |
+
+By `perf`, a node of 40 spent 35% in the interpreter, 18% in the kernel, 14% in BLS, 13% in Ed25519, 7% in libc and 6%
+in BLAKE3. The kernel, the signatures, the copies and the hashes are 58% of today's time. To reach 0.7, the rest would
+have to shrink to a fifth.
+
+A round executes only about 60,000 bytecodes, but in 700 functions. The loops over requests take about 40 ns per
+bytecode, and the code that runs once per round over 100 ns.
+
+| Change | Effect | Decision |
+|---|---|---|
+| Log the received proposal without two copies | They were 0.3 ms in the profile | Kept |
+| Import the IDNA codec in the fork server; cache the loopback test | 0.1 ms each in the profiles of 150 nodes | Kept |
+| Ed25519 with a table of multiples per key, in a kernel | 32 µs against 100 µs; 9% of a node's CPU | Removed: it is a second implementation of libsodium's verification, and does not reach the target either. It is in fb089874. |
+| Tables of 1 MiB instead of 128 KiB | 28 µs against 32 µs | Rejected |
+| Collapse the inherited heap into huge pages | 15.83 against 15.81 ms, and 12 MB more per node; an earlier pair gained 4% | Rejected |
+| The same with `PYTHONMALLOC=malloc`; glibc's huge-page tunable | 16.57 and 16.03 against 15.81 ms | Rejected |
+| Pin each node to a core | The cluster fell behind on the busy host | Rejected |
+| Read the 13,000 cache lines of the hot functions at each wake-up | 15.18 against 14.84 ms | Rejected |
+
+The wrong guess was that misses of the TLB and of the data cache explain the slow interpreter. The last four rows would
+have helped then. Instruction caches and branch predictors remain as suspects, and this VM has no counters for them.
+
+Not built, with estimates from the profile: one kernel call for all requests of a block (0.2 ms), hashing all requests
+in parallel lanes (0.6 ms), and a pairing with precomputed lines, which no maintained binding offers.

@@ -70,10 +70,6 @@ class PublicKeyScheme:
             return False
         return True
 
-    def list_undecided(self, items: Sequence[tuple[int, bytes, bytes]]) -> list[int]:
-        """Return the indexes of the arguments of `verify` that no faster method accepts."""
-        return list(range(len(items)))
-
     def get_signing_key(self, address: int) -> bytes | None:
         return bytes(self._verify_keys[address]) if 0 <= address < len(self._verify_keys) else None
 

@@ -28,19 +28,15 @@ _SIGNATURE_BYTES = 64
 
 def find_invalid_signature(scheme: SignatureScheme, items: list[tuple[int, bytes, bytes]]) -> int:
     """Return the index of the first of `items` that `scheme.verify` rejects, or -1."""
-    if not isinstance(scheme, PublicKeyScheme):
-        return next((index for index, item in enumerate(items) if not scheme.verify(*item)), -1)
-    indexes = scheme.list_undecided(items)
-    if len(indexes) >= MIN_PARALLEL_COUNT:
+    if len(items) >= MIN_PARALLEL_COUNT and isinstance(scheme, PublicKeyScheme):
         records = [
             key + signature + message
-            for address, message, signature in map(items.__getitem__, indexes)
+            for address, message, signature in items
             if len(signature) == _SIGNATURE_BYTES and (key := scheme.get_signing_key(address))
         ]
-        if len(records) == len(indexes):
-            position = _find_invalid_record(records)
-            return -1 if position < 0 else indexes[position]
-    return next((index for index in indexes if not scheme.verify(*items[index])), -1)
+        if len(records) == len(items):
+            return _find_invalid_record(records)
+    return next((index for index, item in enumerate(items) if not scheme.verify(*item)), -1)
 
 
 def _find_invalid_record(records: list[bytes]) -> int:

@@ -16,7 +16,6 @@ import uvloop
 
 from gact.advisors.hosting.live.link import AdvisorLink
 from gact.core.config import NO_NODE
-from gact.crypto.key_tables import TabulatedScheme
 from gact.errors import RunError
 from gact.evidence.layout import get_journal_path
 from gact.native.loader import load_declared_kernels
@@ -53,8 +52,7 @@ def load_cluster(cluster_directory: str) -> tuple[ClusterDirectory, SharedWork]:
     load_declared_kernels()
     codecs.lookup("idna")  # the first lookup of an address imports it
     directory = ClusterDirectory(cluster_directory)
-    scheme = TabulatedScheme(directory.membership.public_keys, directory.config.node_count)
-    return directory, SharedWork(directory.config, scheme)
+    return directory, SharedWork(directory.config, directory.membership.create_scheme())
 
 
 def run_node(
