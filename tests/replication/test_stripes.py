@@ -264,6 +264,25 @@ def test_node_whose_repairs_keep_failing_pauses_them():
     assert {query.round for query in network.list_sent(PieceQuery, node)} == set(range(2, 9))
 
 
+def test_repairs_of_a_certified_round_end_while_the_node_is_isolated():
+    network = build_loaded_network()
+    node = min(set(range(24)) - {network.get_leader(1)})
+    types = Piece | PayloadResponse | SyncResponse
+
+    def is_lost(sender, destination, message):
+        is_first_stripe = get_layout(network).stripe_bits[sender] == first_bit
+        return destination == node and isinstance(message, types) and not is_first_stripe
+
+    first_bit = 1 << get_layout(network).get_stripe(0, network.get_leader(1))
+    network.drop_messages(is_lost)
+    network.run_until(lambda: network.get_replica(node).entry.high_qc.round == 2)
+    network.drop_messages(lambda _, destination, __: destination == node)
+    network.run_for(5)
+    query_count = len(network.list_sent(PieceQuery, node))
+    network.run_for(5)
+    assert 0 < query_count == len(network.list_sent(PieceQuery, node))
+
+
 def test_relay_answers_for_an_earlier_round_after_a_later_one():
     network = build_loaded_network()
     network.run_to_round(4)

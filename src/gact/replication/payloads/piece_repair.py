@@ -92,16 +92,15 @@ def _repair_round(replica: Replica, collection: Collection, round_number: int) -
     idle_us = environment[collection.idle_us]
     if environment.now_us < (due_us := environment[collection.arrival_us] + idle_us):
         return due_us
-    attempt = int(environment[collection.repair_count])
-    if attempt == len(_ATTEMPTS):
-        if not has_remote_copy:
-            return NEVER
+    count, max_count = int(environment[collection.repair_count]), len(_ATTEMPTS) << has_remote_copy
+    if count >= max_count:
+        return NEVER
+    if count == len(_ATTEMPTS):
         _suspect_zone(replica)
-        attempt = 0
-    _send_attempt(replica, collection, round_number, attempt)
-    environment[collection.repair_count] = attempt + 1
+    _send_attempt(replica, collection, round_number, count % len(_ATTEMPTS))
+    environment[collection.repair_count] = count + 1
     due_us = environment.now_us + idle_us + _flag_remote(replica) * replica.config.max_round_trip_us
-    return due_us if has_remote_copy or attempt + 1 < len(_ATTEMPTS) else NEVER
+    return due_us if count + 1 < max_count else NEVER
 
 
 def _suspect_zone(replica: Replica) -> None:
