@@ -54,7 +54,7 @@ class ScriptedProcess:
             clock=Clock(time.time_ns()),
             disk=self.disk,
             journal=self.io.journal,
-            inputs=InputRecorder(run_directory, 0, None, self.io.journal.record_input),
+            inputs=InputRecorder(run_directory, 0, Mock(), self.io.journal.record_input),
             publish_status=Mock(),
             stops_on_conflict=stops_on_conflict,
         )
