@@ -10,6 +10,7 @@ from gact.replication.messages.clients import Forward, LoadNotice, Submit
 from gact.spec.loading import build_experiment
 from tests.runtime.sim.runs import run_and_check
 from tests.support.client_network import ClientNetwork, LoadNetwork, add_command
+from tests.support.limited_network import LimitedNetwork
 
 
 def count_sent_requests(network):
@@ -90,3 +91,20 @@ def test_separate_client_takes_a_home_during_a_long_wait_and_then_follows_the_le
         assert sends[0].message.forwarding == expected_forwarding
         network.run_for(60)
         network.execute_command(queue, b"k", b"3")
+
+
+@pytest.mark.parametrize("session", range(4))
+def test_separate_client_among_many_meets_its_deadline_with_f_silent_homes(session):
+    network = LimitedNetwork(13, session_count=1024)
+    queue, address = network.attach_session(session), 13 + session
+    queue.handle_reply(0, 0, LoadNotice(session, 1024))
+    network.execute_command(queue, b"k", b"0")
+    network.drop_messages(lambda sender, destination, _: address in (sender, destination))
+    put = add_command(queue, b"k", b"1")
+    network.run_for(8)
+    (home,) = queue._router._homes
+    silent = set(home.candidates[:4])
+    network.drop_messages(
+        lambda sender, destination, _: sender == address and destination in silent
+    )
+    network.run_until(put.done, 85.5 - 8)
