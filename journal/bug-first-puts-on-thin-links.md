@@ -38,7 +38,8 @@ the end of an outage up to 18 s late instead of 1.2 s. `bug-lone-client-backs-of
 ## With home nodes
 
 A client that backs off now takes a [home node](home-nodes.md), and a stall keeps halving the reply budget, down to 1 KiB/s. In virtual time,
-500 puts then take under 60 s on declared and on undeclared links of 0.25 Mbit/s.
+500 puts then take under 60 s on declared and on undeclared links of 0.25 Mbit/s. The longest retry interval is 25 s instead of 38. Three live clusters at
+once took 64, 65 and 72 s with their start, so `test_first_puts_on_thin_links.py` is now an ordinary test in `tests/client/`.
 
 The test in virtual time had been harsher than real links because its nodes had no guard. With a fixed timeout of 2 s and no congestion window,
 a block of 100 puts can never cross links of 6,250 B/s. It now has real guards.

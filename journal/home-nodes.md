@@ -51,7 +51,7 @@ Neither design wins, so the clients use both. Commit `5ef6dae5`, on the branch `
 - A granted upload is forwarded if it may outlast the view.
 - A library client that backs off takes a home at its second retry. It returns at the next acknowledgement, or after 60 s while many
   clients are active.
-- A load of 256 or more sessions has a home for each process and region.
+- A load of 256 or more sessions has a home for each process and region. With under 16 nodes, a failed one's sessions move to three others.
 
 A home is replaced after two retry intervals of silence, after six blocks with room that omit an overdue session, or after eight intervals.
 A client among many waits for 12 to 25 s instead, unless its connection has closed.
@@ -62,7 +62,7 @@ Forwarding replaced the retry limiter, the probes for lost connections, and the 
 
 Reply pacing stays: without it, the 100 puts above took 120 s. Load notices stay, because only they tell a client among hundreds from a
 lone one, which must not back off. Grant overcommit was not tried without. **The clients' path has grown**, from 3,496 lines at `3562ee88`
-to about 4,130, counting `client/`, the nodes' client service and the load's homes. Homes for all would delete about 250 of them, at the costs above.
+to about 4,150, counting `client/`, the nodes' client service and the load's homes. Homes for all would delete about 250 of them, at the costs above.
 
 ## What failed
 

@@ -9,6 +9,7 @@ import pytest
 from gact.load import shards
 from gact.load.outcomes import read_request_outcomes
 from gact.runtime.launcher.experiment import run_live
+from gact.runtime.replay.experiment import replay_run
 from gact.transport.client_status import read_shard_statuses
 from tests.runtime.launcher.runs import assert_promises_pass, build_fast_spec
 from tests.support.ray_environment import build_ray_environment
@@ -39,6 +40,16 @@ def assert_whole_load_is_recorded(directory):
 def test_several_load_processes_leave_one_linearizable_record(tmp_path):
     run_three_shards(tmp_path)
     assert_whole_load_is_recorded(tmp_path)
+
+
+def test_run_with_home_nodes_is_replayed(tmp_path):
+    spec = build_fast_spec(
+        2, load={"rate_per_s": 500, "session_count": shards.MIN_HOME_SESSION_COUNT}
+    )
+    run_live(spec, tmp_path)
+    assert_promises_pass(tmp_path)
+    assert read_request_outcomes(tmp_path, spec).acknowledged_us.min() > 0
+    assert replay_run(tmp_path).difference is None
 
 
 def test_ray_hosts_offer_part_of_the_load(tmp_path):

@@ -11,7 +11,6 @@ SESSION_COUNT = 500
 SESSION_DEADLINE_S = 85.5
 
 
-@pytest.mark.xfail(reason="on a busy host, the last clients wait for one more retry of 38 s")
 def test_first_puts_of_many_clients_on_thin_links_meet_the_session_deadline(tmp_path):
     async def put_values(directory):
         async with AsyncExitStack() as stack:
