@@ -78,7 +78,7 @@ them lose do pairs follow, because such forks share their run's position in the 
 
 That figure assumed independence. On the learned night, two of four experiments still went to pairs. In one, a node lagged 3 s in half of all forks of both arms,
 depending on the position, and the run, two of its three undelayed forks and two replicates all had it. The pairs were about to confirm a harm beside 28 balanced forks.
-A loss therefore does not count here if over a third of the control's forks are as bad. Timed advice that only makes such a common stall certain is missed.
+A loss therefore counts here only if it is also material against the value that a third of the control's forks reach. Timed advice that only makes such a common stall certain is missed.
 
 ## Doubtful verdicts, against plain pairs
 

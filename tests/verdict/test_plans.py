@@ -13,6 +13,7 @@ from tests.verdict.test_confirmation import EQUAL, GAIN, GAP, LOSS
         ([LOSS, EQUAL, EQUAL], [EQUAL] * 12, False),
         ([LOSS] * 3, [GAIN] * 4 + [EQUAL] * 8, True),
         ([LOSS] * 3, [GAIN] * 5 + [EQUAL] * 7, False),
+        ([(6500, 2900)] * 3, [GAIN] * 12, False),
         ([(9000, 2900)] * 3, [GAIN] * 12, True),
     ],
 )

@@ -115,7 +115,7 @@ class Planner:
 
 
 def do_undelayed_trials_lose(trials: Sequence[PairValues], metric: Metric) -> bool:
-    """Return whether most of them have a loss that is not common without advice.
+    """Return whether most of them lose, also against a value that is common without advice.
 
     They share one position in the views, so a stall that depends on it can recur by chance.
     """
@@ -124,7 +124,7 @@ def do_undelayed_trials_lose(trials: Sequence[PairValues], metric: Metric) -> bo
     if controls := [x.control for x in trials if not _is_undelayed(x)]:
         controls.sort(key=lambda value: -metric.sign * value)
         common = controls[int(_COMMON_VALUE_FRACTION * len(controls))]
-        losses = [x for x in losses if not confirmation.is_value_ordinary(x, common, metric)]
+        losses = [x for x in losses if metric.compute_excess(x, common) > 0]
     return 2 * len(losses) > len(undelayed)
 
 
