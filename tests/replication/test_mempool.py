@@ -224,3 +224,28 @@ def test_missing_sequence_is_the_first_that_the_session_does_not_hold():
         for session in range(3)
     ]
     assert missing == [[3, 3, 3, 4, 7, 7, 7], [1, 2, 3, 4, 5, 6, 7], [3, 3, 3, 4, 5, 6, 7]]
+
+
+def test_batch_of_forged_submits_takes_a_linear_number_of_signature_checks(monkeypatch):
+    """Each pass checks all of its signatures at once, so one pass per forgery is quadratic."""
+    validator, check_counts = NETWORK.shared.validator, []
+    find_forged_request = validator.find_forged_request
+
+    def count_checks(requests, indexes):
+        check_counts.append(len(indexes))
+        return find_forged_request(requests, indexes)
+
+    monkeypatch.setattr(validator, "find_forged_request", count_checks)
+    forged = [
+        replace(sign_chain(1, 1, nonce=nonce)[0], signature=bytes(32)) for nonce in range(100)
+    ]
+    first, last = sign_chain(0, 2), sign_chain(2, 2)
+    groups = [first, *[[request] for request in forged], last]
+    submits = [(group[0].session, Submit(tuple(group), 0, 0, 0)) for group in groups]
+    item, rows = tabulate_submits(CONTENT, submits), pack_heads(NO_HEADS)
+    mempool, refusals = EMPTY_MEMPOOL.add_requests(
+        NETWORK.shared, item.submits, item.requests, rows, rows, 0
+    )
+    assert tuple(list_requests(mempool)) == (*first, *last)
+    assert refusals == [Refusal(1, 1, "invalid")] * len(forged)
+    assert sum(check_counts) <= 2 * len(item.requests)

@@ -113,6 +113,8 @@ class Mempool(Struct, frozen=True):
             sources = sources[:source_count]
             if (forged := shared.validator.find_forged_request(requests, sources)) < 0:
                 break
+            if len(submits) > 1:  # a pass over all of them per forgery would take quadratic time
+                return self._add_separately(shared, submits, requests, heads, tip_heads, now_us)
             requests = RequestTable(requests.rows.copy(), requests.owners)
             requests.rows[forged, request_row.COMMAND_COUNT] = 0  # which is illegal
         storage.count += source_count
@@ -127,6 +129,21 @@ class Mempool(Struct, frozen=True):
             max_bytes = config.max_request_bytes if name == "too-large" else 0
             refusals.append(Refusal(session, sequence, name, max_bytes))
         return Mempool(storage, order, advanced_us, command_count, since_us), refusals
+
+    def _add_separately(
+        self,
+        shared: SharedWork,
+        submits: IntArray,
+        requests: RequestTable,
+        heads: bytes,
+        tip_heads: bytes,
+        now_us: int,
+    ) -> tuple["Mempool", list[Refusal]]:
+        mempool, refusals = self, []
+        for submit in submits[:, np.newaxis]:
+            mempool, own = mempool.add_requests(shared, submit, requests, heads, tip_heads, now_us)
+            refusals += own
+        return mempool, refusals
 
     def remove_committed(self, heads: bytes, tip_heads: bytes, now_us: int) -> "Mempool":
         """Remove the requests that `heads` have or conflict with."""
