@@ -1,6 +1,7 @@
 """A node passes requests on to the leaders, which grant the large ones."""
 
 import pytest
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from gact.core.effects import Send
@@ -81,3 +82,15 @@ def test_forward_with_an_invalid_request_is_ignored(defect):
     }[defect]
     assert not network.deliver(0, 1, Forward(requests))
     assert measure_backlog(network.nodes[1].environment)[0] == (0 if defect else 4)
+
+
+def test_no_forward_exceeds_the_size_that_a_leader_accepts():
+    network = ScriptedNetwork(max_block_bytes=8 << 20, egress_bytes_per_s=1 << 30, session_count=1)
+    value, home = bytes(1_000_000), network.get_leader(3)
+    network.submit_requests(*[network.build_request(value=value) for _ in range(4)])
+    network.run_until(lambda: network.get_replica(home).tree.tip.header.payload_bytes)
+    requests = [network.build_request(value=value) for _ in range(12)]
+    submit_for_forwarding(network, home, *requests)
+    forwards = [send.message for send in list_forwards(network)]
+    assert [request for forward in forwards for request in forward.requests] == requests
+    assert max(len(msgpack.encode(item)) for item in forwards) <= network.config.max_message_bytes

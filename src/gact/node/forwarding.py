@@ -3,6 +3,8 @@
 The node sends a part unasked and offers the rest. journal/home-nodes.md has the measurements.
 """
 
+from collections.abc import Iterator
+
 import numpy as np
 
 from gact.arrays import IntArray
@@ -74,15 +76,26 @@ def forward_requests(
         np.maximum.at(last_sequences, sessions[selected], sequences[selected])
         sent[node] = view, last_sequences
         offered = sizes[unsent[count:] if node == entry.leader else unsent[:0]]
-        for start in range(0, count or ends_upload or len(offered[:1]), MAX_SUBMIT_REQUEST_COUNT):
-            stop = start + MAX_SUBMIT_REQUEST_COUNT
-            part = shared.validator.content.export_requests(
-                requests.select_rows(selected[start:stop])
-            )
+        if count or ends_upload or len(offered):
+            *parts, last_part = [
+                shared.validator.content.export_requests(requests.select_rows(part))
+                for part in _split_messages(selected, sizes, config.max_block_bytes)
+            ]
             offer = int(offered.sum()), int(offered.max(initial=0)), ends_upload
-            effects.append(Send(node, Forward(part, *offer) if stop >= count else Forward(part)))
+            effects += [Send(node, Forward(part)) for part in parts]
+            effects.append(Send(node, Forward(last_part, *offer)))
     environment.store_slot(_SENT, sent if len(indexes) else None)
     return effects
+
+
+def _split_messages(indexes: IntArray, sizes: IntArray, max_bytes: int) -> Iterator[IntArray]:
+    """Yield at least one part of `indexes`. Only a single request can exceed `max_bytes`."""
+    while True:
+        totals = sizes[indexes[:MAX_SUBMIT_REQUEST_COUNT]].cumsum()
+        part, indexes = np.split(indexes, [int(totals.searchsorted(max_bytes, "right")) or 1])
+        yield part
+        if not len(indexes):
+            return
 
 
 def _compute_max_bytes(
