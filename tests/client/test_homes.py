@@ -102,7 +102,7 @@ def test_separate_client_among_many_meets_its_deadline_with_f_silent_homes(sessi
     network.drop_messages(lambda sender, destination, _: address in (sender, destination))
     put = add_command(queue, b"k", b"1")
     network.run_for(8)
-    (home,) = queue._router._homes
+    (home,) = queue._router._routing.homes
     silent = set(home.candidates[:4])
     network.drop_messages(
         lambda sender, destination, _: sender == address and destination in silent

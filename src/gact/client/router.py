@@ -12,7 +12,8 @@ from gact.arrays import IntArray
 from gact.client import session_row
 from gact.client.compiled import kernels
 from gact.client.downloads import Downloads
-from gact.client.homes import SINGLE_COPY_DELAY_US, SINGLE_HOME_US, Home
+from gact.client.home_routing import HomeRouting
+from gact.client.homes import Home
 from gact.client.leader_tracker import LeaderTracker
 from gact.client.load_tracker import LoadTracker
 from gact.client.outbox import Outbox
@@ -94,7 +95,7 @@ class Router:
         retry_interval_us: int,
         homes: Sequence[Home] = (),
     ) -> None:
-        """`homes` cover all sessions or none. A separate client takes one while it backs off."""
+        """`homes` cover all sessions or none."""
         self.deadline_us = NEVER
         self.connections: Connections | None = None
         self._check_us = NEVER  # when `connections` are observed next
@@ -108,22 +109,19 @@ class Router:
         self._retry_bytes_per_s = min(RETRY_BYTES_PER_S, self._bytes_per_s // 4 + 1)
         self._listener = listener
         self._tracker = LeaderTracker(shared)
-        self._homes = homes
-        for home in homes:
-            self._tracker.homes[home.sessions] = home.node
+        self._outbox = Outbox(sessions, self._tracker)
+        self._routing = HomeRouting(sessions, self._tracker, self._outbox, retry_interval_us, homes)
         self._next_leaders = np.full(2, NO_NODE)  # by column of AHEAD_COUNTS
         self._select_next_leaders(NO_NODE)
         initial_bytes, *limits = compute_send_limits(shared.config)
         self._min_limit_bytes, self._max_limit_bytes = limits
         sessions.rows[:, session_row.LIMIT_BYTES] = initial_bytes
         self._block_bytes = 0  # the largest payload among the recent acknowledgements
-        self._spare_height = 0  # of the last acknowledged block that was not full
         self._has_group = bool((sessions.rows[:, session_row.GROUP] > 0).any())
         sessions.rows[:, session_row.UNSOLICITED_BYTES] = self._compute_unsolicited_bytes()
         sessions.rows[:, session_row.COPY_COUNT] = 1
         sessions.rows[:, _UNSET_COLUMNS] = NEVER
         self._has_unsent = False  # a session's HAS_UNSENT may be set
-        self._outbox = Outbox(sessions, self._tracker)
         self._uploads: dict[int, Uploads] = {}  # by session
         self._downloads: dict[int, Downloads] = {}  # likewise
         # With their senders. They fill the outbox, so they wait until no request is appended.
@@ -158,19 +156,14 @@ class Router:
 
     def handle_reply(self, now_us: int, sender: int, reply: Reply) -> None:
         """Ignore a reply that is stale or lacks a valid proof. May raise SessionConflictError."""
-        for home in self._homes:
-            if sender == home.node:
-                home.answer_us = now_us
-                if home.is_silent:
-                    home.is_silent = False
-                    self._move_sessions(now_us, home.sessions, home.node)
+        self._has_unsent |= self._routing.record_reply(now_us, sender)
         if type(reply) is Acknowledgement:
             self._handle_acknowledgement(now_us, reply)
         elif type(reply) is ReadResults:
             self._handle_results(now_us, sender, reply)
         elif type(reply) is Redirect:
             if self._tracker.adopt_certificates(now_us, reply.certificates):
-                if not self._homes:
+                if not self._routing.homes:
                     self._change_leader(now_us)
                     self._select_next_leaders(reply.nominee)
                 if self._load.active_count:
@@ -201,9 +194,9 @@ class Router:
         submits, singles, tracker = self._send_requests(now_us), self._outbox.submits, self._tracker
         if not (count := len(singles) + len(submits)):
             return None
-        if self._homes:
+        if self._routing.homes:
             submits[:, submit_row.NODE] = tracker.homes[submits[:, submit_row.SESSION]]
-        for node in () if self._homes else tracker.take_due_subscriptions(now_us):
+        for node in () if self._routing.homes else tracker.take_due_subscriptions(now_us):
             # The subscriber rotates, because a node may censor particular sessions.
             index = tracker.view % count - len(submits)
             subscriber = submits[index] if index < 0 else singles[index]
@@ -212,13 +205,8 @@ class Router:
             submits, self._outbox.submits = np.concatenate((singles, submits)), []
             submits = submits[submits[:, submit_row.SESSION].argsort(kind="stable")]
         submits[:, submit_row.KNOWN_ACTIVE_COUNT] = self._load.compute_known_count(now_us)
-        if self._homes:
-            is_home = submits[:, submit_row.NODE] == tracker.homes[submits[:, submit_row.SESSION]]
-            is_home &= submits[:, submit_row.OVERDUE_RESULT_SEQUENCE] == 0  # it needs a redirect
-            submits[:, submit_row.FORWARDING] = np.where(
-                is_home, submit_row.HOME, submit_row.FORWARD
-            )
-            submits[:, submit_row.IS_CONTINUATION] = 0
+        if self._routing.homes:
+            self._routing.mark_submits(submits)
         return Submissions(submits, self._sessions.requests)
 
     def _schedule_check(self, now_us: int) -> None:
@@ -292,7 +280,7 @@ class Router:
     def _select_next_leaders(self, nominee: int) -> None:
         """The baseline leader follows a timeout, so an unproven `nominee` never replaces it."""
         config, tracker = self._shared.config, self._tracker
-        if is_slow_start_costly(config) and not self._homes:
+        if is_slow_start_costly(config) and not self._routing.homes:
             fallback = tracker.get_fallback_leader()
             self._next_leaders[:] = [
                 node if 0 <= node < config.node_count and node != tracker.leader else NO_NODE
@@ -321,8 +309,6 @@ class Router:
         tracker.clock.record_certificate(now_us, reply.child.round)
         tracker.progress_round = max(tracker.progress_round, reply.child.round)
         self._block_bytes = max(self._block_bytes, reply.header.payload_bytes)
-        if not reply.header.is_full:
-            self._spare_height = max(self._spare_height, reply.header.height)
         sessions.restore_committed_chains(reply.heads)
         requests, counts = sessions.requests.rows, np.empty(4, np.int64)
         open_indexes = np.empty(len(requests), np.int64)
@@ -347,11 +333,9 @@ class Router:
         if outcome_count:
             height = reply.header.height
             self._listener.handle_acknowledgements(now_us, outcomes[:outcome_count], height)
-        for home in self._homes:
-            is_busy = self._load.active_count and now_us < home.start_us + SINGLE_HOME_US
-            if not (self._has_group or is_busy):
-                self._homes = ()
-                self._move_sessions(now_us, home.sessions, NO_NODE)
+        self._has_unsent |= self._routing.record_block(
+            now_us, reply.header, self._load.active_count > 0
+        )
         for index in foreign_indexes[:foreign_count].tolist():
             head = view_heads(reply.heads)[index]
             sessions.take_over(head)
@@ -397,8 +381,13 @@ class Router:
         count = kernels.expire_timers(rows, len(rows), now_us, overdue_sessions)
         overdue_sessions = overdue_sessions[:count]
         self._take_home_if_late(now_us, overdue_sessions)
-        for home in self._homes:
-            self._check_home(now_us, home)
+        for home in self._routing.homes:
+            max_us = compute_max_retry_us(
+                self._shared.config, self._load.active_count, self._has_group
+            )
+            self._routing.check_home(
+                now_us, home, max_us, self.connections, self._resend_overdue_requests
+            )
         for session in overdue_sessions.tolist():
             if now_us >= rows.item(session, session_row.RETRY_US):
                 self._resend_overdue_requests(now_us, session)
@@ -411,48 +400,13 @@ class Router:
 
     def _take_home_if_late(self, now_us: int, sessions: IntArray) -> None:
         """Following the leaders costs messages in every view, for which a link may be too slow."""
-        if self._homes or self._has_group or not len(sessions):
+        if self._routing.homes or self._has_group or not len(sessions):
             return
         row, node_count = self._sessions.rows[sessions[0]], self._shared.config.node_count
         is_late = now_us - row[session_row.WAITING_US] >= 3 * self._retry_interval_us
         if is_late and now_us >= row[session_row.RETRY_US] and self._compute_max_backoff_us():
-            nodes = self._tracker.take_rotating_nodes(sessions.item(0), "homes", node_count)
-            self._homes, self._next_leaders[:] = [Home(sessions, nodes, now_us, now_us)], NO_NODE
-            self._move_sessions(now_us, sessions, nodes[0])
-
-    def _check_home(self, now_us: int, home: Home) -> None:
-        """The longest-waiting session retries for all. Congestion closes no connection."""
-        rows, interval_us = self._sessions.rows, self._retry_interval_us
-        overdue = home.sessions[rows[home.sessions, session_row.RETRY_US] <= now_us]
-        if not len(overdue):
-            return
-        session = overdue.item(rows[overdue, session_row.WAITING_US].argmin())
-        since_us, config = rows.item(session, session_row.WAITING_US), self._shared.config
-        max_us = compute_max_retry_us(config, self._load.active_count, self._has_group)
-        is_closed = self.connections and not self.connections.has_connection(session, home.node)
-        due_us = home.compute_due_us(since_us, 2 * interval_us, 0 if is_closed else max_us)
-        if now_us >= due_us or home.is_omitted(now_us, since_us, self._spare_height):
-            home.replace_node(now_us)
-            self._move_sessions(now_us, home.sessions, home.node)
-            due_us = NEVER
-        if now_us >= max(home.copy_us, 0 if self._has_group else since_us + SINGLE_COPY_DELAY_US):
-            home.copy_us = now_us + max(interval_us, max_us)
-            self._resend_overdue_requests(now_us, session)
-            if self._has_group:  # a running node answers with a redirect
-                home.is_silent, home.probe_us = home.answer_us < home.probe_us, now_us
-                self._outbox.add_submit(session, home.node)[submit_row.VIEW] = 0
-        rows[overdue, session_row.RETRY_US] = min(now_us + interval_us, due_us)
-
-    def _move_sessions(self, now_us: int, sessions: IntArray, home_node: int) -> None:
-        rows, self._tracker.homes[sessions] = self._sessions.rows[sessions], home_node
-        rows[:, session_row.REFUSED_SEQUENCE], rows[:, session_row.HAS_NEW_LEADER] = NEVER, 1
-        self._resume_sending(rows, 0, now_us)
-        rows[:, session_row.RESUME_US], rows[:, session_row.HAS_UNSENT], self._has_unsent = (
-            NEVER,
-            1,
-            True,
-        )
-        self._sessions.rows[sessions] = rows
+            self._next_leaders[:] = NO_NODE
+            self._routing.take_home(now_us, sessions, node_count)
 
     def _resume_sending(
         self, rows: IntArray, held_count: int | IntArray, resume_us: int | IntArray
@@ -516,7 +470,7 @@ class Router:
             row[session_row.RESULT_RETRY_ROUND] = -1
         nodes = [tracker.get_target(session)]
         # After each stall, all sessions of a home would otherwise connect to another node.
-        if not (self._homes and self._has_group) or row[session_row.RESULT_QUERY_COUNT]:
+        if not self._routing.has_groups or row[session_row.RESULT_QUERY_COUNT]:
             nodes += tracker.take_rotating_nodes(session, "results")
         is_overdue = downloads.record_query(now_us, sequence, nodes)
         if is_overdue and tracker.clock.certified_round > row[session_row.RESULT_RETRY_ROUND]:
