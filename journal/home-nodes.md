@@ -71,4 +71,6 @@ to about 4,200, counting `client/`, the nodes' client service and the load's hom
 | Replace a home whenever a session has waited for 3 s | On a busy host all groups moved at once, again and again: 11,000 handshakes and a p99 of 4.3 s. A probe now tells a running home from a dead one |
 | Wait 12 s for any home that answers | A censoring home gave a p99 of 27 s. The rule of six blocks halved that |
 | Forward as much unasked as the sessions may send | With 5% loss, megabytes waited on the connections between nodes, and later blocks behind them. 2 of 120 explored schedules stalled for 110 s. A node now forwards three congestion windows, and an eighth as much per failed view |
+| Only ever try the next candidate | If the first f were faulty, 301 nodes failed `progress`: no acknowledgement for 243 s. After three failed homes in one wait, a group now follows every leader until that wait ends |
+| Count a session's wait from its last acknowledgement | A home that censored one session was never replaced, because each retry's copy committed one request. Latency reached 177 s. The oldest request now counts |
 | Homes from 128 sessions on | With 200 sessions on overloaded links of 0.2 Mbit/s, commits stopped for 25 s instead of 13. With 300 they still stop for 20 s instead of 11, because one home receives everything |

@@ -108,3 +108,22 @@ def test_separate_client_among_many_meets_its_deadline_with_f_silent_homes(sessi
         lambda sender, destination, _: sender == address and destination in silent
     )
     network.run_until(put.done, 85.5 - 8)
+
+
+@pytest.mark.parametrize("table", ["faults", "byzantine"])
+def test_wait_does_not_grow_with_the_number_of_faulty_candidates(tmp_path, table):
+    tables = {
+        "duration_s": 20,
+        "drain_timeout_s": 200,
+        "cluster": {"node_count": 100},
+        "load": {"session_count": 256, "rate_per_s": 100},
+        "advisor": {"kind": "none"},
+    }
+    (home,) = assign_homes(build_experiment(tables), range(256))
+    entry = (
+        {"kind": "crash", "window_s": [0, 1000]} if table == "faults" else {"behavior": "censor"}
+    )
+    entry["nodes"] = ",".join(map(str, home.candidates[:33]))
+    run = run_and_check(tmp_path, **tables, **{table: [entry]})
+    assert run.metrics.acknowledged_count == run.metrics.offered_count
+    assert run.metrics.latency_p999_ms < 30_000  # 90 s if each candidate is tried

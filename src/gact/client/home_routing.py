@@ -15,6 +15,7 @@ from gact.core.config import NO_NODE
 from gact.core.environment import NEVER
 from gact.replication.mempool import submit_row
 from gact.replication.messages.blocks import Header
+from gact.state import request_row
 
 
 class HomeRouting:
@@ -35,6 +36,27 @@ class HomeRouting:
         self._spare_height = 0  # of the last acknowledged block that was not full
         for home in homes:
             tracker.homes[home.sessions] = home.node
+
+    @property
+    def needs_leaders(self) -> bool:
+        """Whether some sessions have to learn of each view."""
+        return not self.homes or any(
+            home.leader != NO_NODE and home.is_following for home in self.homes
+        )
+
+    def follow_leader(self, now_us: int) -> bool:
+        """A view has begun. Return whether sessions have to send their requests again."""
+        rows, has_moved = self._sessions.rows, False
+        for home in self.homes:
+            if home.leader == NO_NODE or not home.is_following:
+                continue
+            waiting = home.sessions[rows[home.sessions, session_row.RETRY_US] < NEVER]
+            if (rows[waiting, session_row.WAITING_US] < home.following_us).any():
+                home.leader, home.change_us, has_moved = self._tracker.leader, now_us, True
+                self._move_sessions(home.sessions, home.node)
+            else:
+                home.failure_count = 0
+        return has_moved
 
     def take_home(self, now_us: int, sessions: IntArray, node_count: int) -> None:
         nodes = self._tracker.take_rotating_nodes(sessions.item(0), "homes", node_count)
@@ -90,8 +112,14 @@ class HomeRouting:
         since_us = rows.item(session, session_row.WAITING_US)
         is_closed = connections and not connections.has_connection(session, home.node)
         due_us = home.compute_due_us(since_us, 2 * interval_us, 0 if is_closed else max_retry_us)
-        if now_us >= due_us or home.is_omitted(now_us, since_us, self._spare_height):
-            home.replace_node(now_us)
+        oldest_us = since_us
+        if self.has_groups:  # a copy ends a wait, but commits only the session's first request
+            first = self._sessions.get_range(session, session_row.OPEN_COUNT).start
+            oldest_us = self._sessions.requests.rows.item(first, request_row.SCHEDULED_US)
+        if now_us >= due_us or home.is_omitted(now_us, oldest_us, self._spare_height):
+            home.replace_node(now_us, oldest_us, self._tracker.progress_round)
+            if self.has_groups and home.is_following:
+                home.leader = self._tracker.leader
             self._move_sessions(home.sessions, home.node)
             due_us = NEVER
         if now_us >= max(home.copy_us, 0 if self.has_groups else since_us + SINGLE_COPY_DELAY_US):
@@ -110,4 +138,4 @@ class HomeRouting:
             ((session_row.HAS_UNSENT, session_row.HAS_NEW_LEADER), 1),
             ((session_row.RESUME_US, session_row.REFUSED_SEQUENCE), NEVER),
         ):
-            self._sessions.rows[np.ix_(sessions, columns)] = value
+            self._sessions.rows[sessions[:, None], columns] = value

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from msgspec import Struct
 
 from gact.arrays import IntArray
+from gact.core.config import NO_NODE
 
 SINGLE_HOME_US = 60_000_000
 """A separate client returns to the leaders at its first acknowledgement after this time."""
@@ -17,6 +18,12 @@ _ANSWERING_FACTOR = 4
 
 
 _OMITTING_BLOCK_COUNT = 6
+
+_MAX_FAILURE_COUNT = 3
+"""The next f candidates may all be faulty, but the deadline allows only for faulty leaders.
+
+After this many homes have failed in one wait, a group follows the leaders until that wait ends.
+"""
 
 
 class Home(Struct):
@@ -34,12 +41,28 @@ class Home(Struct):
     # When a session was first seen to be overdue, and the `spare_height` at that time.
     overdue_us: int = 0
     overdue_height: int = 0
+    failure_count: int = 0  # of the homes in one wait during which blocks were committed
+    progress_round: int = 0  # at the last replacement
+    following_us: int = 0  # when `is_following` began
+    leader: int = NO_NODE  # it replaces the candidate
+
+    @property
+    def is_following(self) -> bool:
+        return self.failure_count >= _MAX_FAILURE_COUNT
 
     @property
     def node(self) -> int:
+        if self.leader != NO_NODE:
+            return self.leader
         return self.candidates[self.change_count % len(self.candidates)]
 
-    def replace_node(self, now_us: int) -> None:
+    def replace_node(self, now_us: int, waiting_since_us: int, progress_round: int) -> None:
+        if waiting_since_us > self.change_us:
+            self.failure_count = 0
+        if not self.is_following:
+            self.following_us = now_us
+        self.failure_count += progress_round > self.progress_round
+        self.progress_round, self.leader = progress_round, NO_NODE
         self.change_count, self.change_us = self.change_count + 1, now_us
         self.probe_us, self.is_silent = 0, False
 

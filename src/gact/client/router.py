@@ -163,6 +163,7 @@ class Router:
             self._handle_results(now_us, sender, reply)
         elif type(reply) is Redirect:
             if self._tracker.adopt_certificates(now_us, reply.certificates):
+                self._has_unsent |= self._routing.follow_leader(now_us)
                 if not self._routing.homes:
                     self._change_leader(now_us)
                     self._select_next_leaders(reply.nominee)
@@ -196,7 +197,7 @@ class Router:
             return None
         if self._routing.homes:
             submits[:, submit_row.NODE] = tracker.homes[submits[:, submit_row.SESSION]]
-        for node in () if self._routing.homes else tracker.take_due_subscriptions(now_us):
+        for node in tracker.take_due_subscriptions(now_us) if self._routing.needs_leaders else ():
             # The subscriber rotates, because a node may censor particular sessions.
             index = tracker.view % count - len(submits)
             subscriber = submits[index] if index < 0 else singles[index]
