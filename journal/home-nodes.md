@@ -62,7 +62,7 @@ Forwarding replaced the retry limiter, the probes for lost connections, and the 
 
 Reply pacing stays: without it, the 100 puts above took 120 s. Load notices stay, because only they tell a client among hundreds from a
 lone one, which must not back off. Grant overcommit was not tried without. **The clients' path has grown**, from 3,496 lines at `3562ee88`
-to about 4,200, counting `client/`, the nodes' client service and the load's homes. Homes for all would delete about 250 of them, at the costs above.
+to about 4,300, counting `client/`, the nodes' client service and the load's homes. Homes for all would delete about 250 of them, at the costs above.
 
 ## What failed
 
