@@ -8,5 +8,5 @@ def test_trace_holds_every_observation_field_that_a_forbid_rule_can_read():
     traced |= {"backlog_count", "oldest_pending_age_us"}
     traced -= {"trigger", "is_timeout_forced", "previous_block_bytes", "was_previous_block_full"}
     traced -= {"has_failed_view_block", "block_round", "is_block_advised"}
-    traced -= {"block_session_counts", "block_wait_counts"}
+    traced -= {"block_session_counts", "block_wait_counts", "was_abstaining"}
     assert {name for owner, name in operands if owner == "observation"} == traced
