@@ -5,6 +5,7 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from gact.core.effects import Send
+from gact.replication.effects import Commit
 from gact.replication.mempool.requests import measure_backlog
 from gact.replication.messages.clients import Acknowledgement, Forward, ForwardGrant, Submit
 from tests.support.scripted_network import ScriptedNetwork
@@ -94,3 +95,15 @@ def test_no_forward_exceeds_the_size_that_a_leader_accepts():
     forwards = [send.message for send in list_forwards(network)]
     assert [request for forward in forwards for request in forward.requests] == requests
     assert max(len(msgpack.encode(item)) for item in forwards) <= network.config.max_message_bytes
+
+
+@pytest.mark.parametrize("index", [1, 2, 3])
+def test_forward_of_a_former_owners_request_removes_none_of_the_current_owner(index):
+    former_network, network = ScriptedNetwork(), ScriptedNetwork()
+    former = [former_network.build_request(owner_nonce=1) for _ in range(4)]
+    current, leader = [network.build_request() for _ in range(4)], network.get_leader(1)
+    network.submit_requests(*current, nodes=[leader])
+    network.deliver(network.get_leader(2), leader, Forward((former[index],)))
+    network.run_to_round(8)
+    commits = network.list_effects(Commit, leader)
+    assert [request for commit in commits for request in commit.proposal.requests] == current

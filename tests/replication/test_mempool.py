@@ -68,8 +68,10 @@ class NaiveMempool:
                 sequence in queue and queue[sequence].digest == request.digest
             ):
                 continue
-            if (is_next and request.previous_digest != head.request_digest) or (
-                sequence > known_sequence + 1 and sequence - 1 not in queue
+            previous = get_head(queue[sequence - 1]) if sequence - 1 in queue else None
+            previous = head if is_next else previous
+            if (previous and request.previous_digest != previous.request_digest) or (
+                sequence > known_sequence + 1 and not previous
             ):
                 return [Refusal(session, sequence, "gap")]
             if not NETWORK.shared.validator.is_signed_request(request):

@@ -70,11 +70,9 @@ def admit_requests(
             if count == start:
                 advanced_us[session] = now_us
         next_sequence = get_head_sequence(heads, session) + 1
+        tip_sequence = get_head_sequence(tip_heads, session)
         # Requests up to this one are in blocks, so their absence is no gap.
-        known_sequence = max(
-            get_head_sequence(tip_heads, session),
-            submits[submit + submit_row.ACKNOWLEDGED_SEQUENCE],
-        )
+        known_sequence = max(tip_sequence, submits[submit + submit_row.ACKNOWLEDGED_SEQUENCE])
         first_index, reason, sequence = submits[submit + submit_row.FIRST_REQUEST], 0, 0
         for index in range(first_index, first_index + submits[submit + submit_row.REQUEST_COUNT]):
             row, previous_sequence = index * WIDTH, sequence
@@ -103,11 +101,14 @@ def admit_requests(
                 rows, indexes[position] * WIDTH + request_row.DIGEST, new, row + request_row.DIGEST
             ):
                 continue
-            is_next = sequence == next_sequence
-            if (is_next and not _extends_head(new, row, heads)) or (
-                sequence > known_sequence + 1
-                and (position == start or get_field(indexes[position - 1], SEQUENCE) < sequence - 1)
-            ):
+            is_next, is_gap = sequence == next_sequence, sequence > known_sequence + 1
+            if position > start and get_field(indexes[position - 1], SEQUENCE) == sequence - 1:
+                # Any node can forward a former owner's request, which must not cut a held chain.
+                digest = indexes[position - 1] * WIDTH + request_row.DIGEST
+                is_gap = sequence > tip_sequence + 1 and not are_equal_digests(
+                    new, row + request_row.PREVIOUS_DIGEST, rows, digest
+                )
+            if is_gap or (is_next and not _extends_head(new, row, heads)):
                 reason = _GAP
                 break
             # A batch may end at any request, so each signature has to be valid.
