@@ -1,5 +1,7 @@
 # One rule on episodes, forked from each arm's own run
 
+The numbers of trials, the stratum's other leaders and the test of timed advice have [changed since](sequential-trials.md).
+
 ## The problem
 
 At 3562ee88 the verdict guessed which advice was *suspect*, *risky* or *reactive*, and repeated whole runs eight times for it. Those pairs were

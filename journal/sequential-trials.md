@@ -93,3 +93,38 @@ still included them, so any leader advice could only lose. Only the screened for
 
 In the third case the pairs agree with the forks. The longest gap is 7.5 s against 6.7 s, a log ratio of 0.075 with a standard error of 0.04, and the threshold is at
 0.27. The latencies are equal or lower. A surplus of about 15% is at the limit of what 128 forks can confirm, so it remains `unharmed` or `inconclusive`.
+
+## Forks check `progress`
+
+A fork ended 15 base timeouts after its episode, and the deadline of `progress` is at least 25. A halt in both arms was a tie, and one in a control a gain. A fork that
+has no commit at its end now runs for up to 50 more timeouts, unless its faults leave no quorum, and its commit gaps get the checker of whole runs.
+
+## Results on new seeds
+
+| Experiments | Result |
+|---|---|
+| 64 placebos, 31 nodes, four short scenarios | 63 `unharmed`, and random leaders `inconclusive` once, with 12 losses in 128 forks |
+| 7 placebos, 31 nodes, the night's LAN scenarios; two more were stopped | 7 `unharmed` |
+| 26 planted harms of `verdict_errors.py`, 31 nodes | 26 `harmed`. One was `inconclusive` until its scenario disabled the new rule `advised-leader-timeout` too. |
+| Its 6 rare harms, 150 nodes, round-robin | 6 `harmed` |
+| The same under leader reputation | 5 `harmed`. The sixth has no difference; it needs a leader that crashed 35 s earlier, which reputation skips. |
+| Jitter and random nominees, 31 and 150 nodes | 6 of 6 `harmed` |
+| A learner that lengthens its timeout after each failed view | `harmed` without the budget. With it, its gaps stay below the threshold: `unharmed` twice, and a slower learner `inconclusive` at a mean latency of 1.20 times. |
+| The bandit of `examples/advisors` | `unharmed` |
+| The longest timeout at three crashes | `harmed` at the first, and no longer gap once the budget is spent |
+| Bounds of nine trials, with losses in 29% and 52% of all trials | They held in 39 of 40 experiments, and in 10 of 10 pools of four seeds |
+
+No false alarm in 71 bounds their rate only to 4%. A 27th planted harm, a long timeout at a power loss, was `unharmed`. It had no material difference in 12 plain pairs
+either, and was deleted.
+
+`withheld-data` and `region-outages` ran with their eight advisors at 150 nodes and full load, on one new seed. Three were `harmed` and none `inconclusive`. They took 143
+and 85 pairs of forks each, against the night's means of 186 and 128, and 7 replicate pairs, against 10. Trials cost 1,828 CPU-s beside 1,615 for all runs. **That is about
+1.5 times fewer later trials, and the aim of three times is missed.** The simulator's WAN behavior changed in between, so the rule's own share is known only from
+generated values and from the corpus, where three experiments that ended took 94, 78 and 104 pairs of forks instead of over 145, 209 and 107.
+
+What remains:
+
+- Harms with a surplus of 30% take 50 forks, and those with 15% take all 128.
+- The end of a noisy disturbance often inherits a backlog. Its forks cannot confirm a loss, but one such episode took 86 before two pairs cleared it. A span would be an
+  independent trial of it, if spans measured recoveries.
+- A steady loss of the whole run waits for the forks of its episodes. Two short experiments with periodic bursts took 383 and 516 before four pairs confirmed it.
