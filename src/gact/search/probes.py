@@ -43,7 +43,7 @@ def iterate_rule_probes(scenario: ExperimentSpec, space: RuleSpace) -> Iterator[
     yield LOWEST_HINT, *_interleave_rules(defects[:2], max(2, gap_count - 1))
 
 
-def list_disturbed_probes(scenario: ExperimentSpec, space: RuleSpace) -> list[Probe]:
+def list_disturbed_probes(scenario: ExperimentSpec) -> list[Probe]:
     """A harm that every leader order has needs the fewest trials of a verdict.
 
     So a fault hits the leader or f nodes, and a disturbance lasts from time 0 unless its start
@@ -53,8 +53,9 @@ def list_disturbed_probes(scenario: ExperimentSpec, space: RuleSpace) -> list[Pr
     whole_run, onset = Timing(0, LASTING_S), Timing(warmup_s + 1.3 * timeout_s, LASTING_S)
     burst = Disturbance(BURST, "", replace(onset, length_s=timeout_s), 0.65)
     restart = Disturbance("crash", "random:1", Timing(timeout_s, timeout_s / 2, onset.start_s), 0)
-    highest, lowest, split = (HIGHEST_HINT,), (LOWEST_HINT,), next(space.iterate_split_timeouts())
+    highest, lowest = (HIGHEST_HINT,), (LOWEST_HINT,)
     shortest = (PhaseSpec(timeout_ms=LOWEST_HINT.timeout_ms),)
+    split = HIGHEST_HINT, replace(shortest[0], select=SelectionSpec(count="majority"))
     byzantine_leaders = (PhaseSpec(leader_order=_select("byzantine")),)
     byzantine_peers = (PhaseSpec(peers=_select("byzantine")),)
     dead_leaders = (PhaseSpec(leader_order=_select("unresponsive")),)

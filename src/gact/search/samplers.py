@@ -118,7 +118,7 @@ class GuidedSampler(RandomSampler):
         for start in range(0, len(policies), _GROUP_SIZE):
             setting = replace(self._draw_setting(), disturbances=())
             yield self._build_group(setting, policies[start:])
-        for probe in list_disturbed_probes(scenario, space) * settings.varies_faults:
+        for probe in list_disturbed_probes(scenario) * settings.varies_faults:
             setting = replace(self._draw_setting(), disturbances=probe.disturbances)
             if self._builder.admits_disturbances(setting, self._seeds):
                 yield self._build_group(setting, probe.policies)
