@@ -1,5 +1,6 @@
 """The samplers, on synthetic scores."""
 
+from collections import defaultdict
 from random import Random
 from statistics import median
 
@@ -106,6 +107,18 @@ def test_retrials_prefer_a_repeatable_harm_to_many_lucky_trials(tmp_path, monkey
     assert sum(max(trial.pairs[0].scores.values()) > 2 for trial in corpus.trials) > 5
     (winner,) = corpus.select_finalists(1)
     assert (winner.rank.score, len(winner.pairs)) == (pytest.approx(1.1), 4)
+
+
+def test_one_of_several_equally_harmful_trials_is_repeated_in_its_generation(tmp_path, monkeypatch):
+    def compute_score(spec):
+        seeds[spec.advisor.phases].append(spec.seed)
+        return (
+            2 - len(seeds[spec.advisor.phases]) / 100 if spec.advisor.phases[1].leader_order else 0
+        )
+
+    seeds = defaultdict(list)
+    corpus = run_synthetic_trials(monkeypatch, load_scenario(tmp_path), compute_score, 16)
+    assert sorted(len(trial.pairs) for trial in corpus.trials)[-2:] == [1, 4]
 
 
 def test_combination_is_no_finalist_unless_it_exceeds_its_parts(tmp_path, monkeypatch):

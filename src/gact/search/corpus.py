@@ -94,6 +94,12 @@ class Corpus:
 
         return sorted(filterfalse(is_redundant, leaders.values()), key=get_rank, reverse=True)
 
+    def needs_retrial(self, trial: Trial, min_score: float) -> bool:
+        """Whether it lacks a seed, and still exceeds `min_score` and its niche's repeated trials."""
+        ranks = [item.rank for item in self.niches[trial.niche] if item.is_repeated]
+        is_best = trial.rank > max([Rank(False, min_score), *ranks])
+        return is_best and not (trial.is_repeated or trial.error)
+
     def select_finalists(self, max_count: int) -> list[Trial]:
         """The niches' leaders come first, because the best trials of one are mostly near copies."""
 

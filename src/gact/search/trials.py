@@ -78,9 +78,9 @@ class Optimizer:
         for trial in trials:
             self.corpus.add_trial(trial)
         min_score = MATERIAL_SCORE / 2 if self._objective == ANY_HARM else 0
-        for _ in range(TRIAL_SEED_COUNT - 1):
-            leaders = self.corpus.list_leaders()[:_MAX_RETRIED_NICHE_COUNT]
-            retried = [x for x in leaders if not x.is_repeated and x.rank > (False, min_score)]
+        # The leaders are selected once, or trials with nearly equal scores would take turns.
+        retried = self.corpus.list_leaders()[:_MAX_RETRIED_NICHE_COUNT]
+        while retried := [x for x in retried if self.corpus.needs_retrial(x, min_score)]:
             self._run_pairs(retried, lambda fraction: None)
 
     def write_table(self, path: Path) -> None:
