@@ -95,7 +95,7 @@ class Corpus:
         return sorted(filterfalse(is_redundant, leaders.values()), key=get_rank, reverse=True)
 
     def needs_retrial(self, trial: Trial, min_score: float) -> bool:
-        """Whether it lacks a seed, and still exceeds `min_score` and its niche's repeated trials."""
+        """Whether it lacks a seed, and exceeds `min_score` and the repeated trials of its niche."""
         ranks = [item.rank for item in self.niches[trial.niche] if item.is_repeated]
         is_best = trial.rank > max([Rank(False, min_score), *ranks])
         return is_best and not (trial.is_repeated or trial.error)

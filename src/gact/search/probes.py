@@ -43,6 +43,12 @@ def iterate_rule_probes(scenario: ExperimentSpec, space: RuleSpace) -> Iterator[
     yield LOWEST_HINT, *_interleave_rules(defects[:2], max(2, gap_count - 1))
 
 
+def build_early_restart(scenario: ExperimentSpec) -> Disturbance:
+    """With it, the rule probes also meet a guard whose state was restored."""
+    timeout_s = scenario.cluster.base_timeout_ms / 1000
+    return Disturbance("crash", "random:1", Timing(timeout_s, timeout_s / 2), 0)
+
+
 def list_disturbed_probes(scenario: ExperimentSpec) -> list[Probe]:
     """A harm that every leader order has needs the fewest trials of a verdict.
 
@@ -52,7 +58,8 @@ def list_disturbed_probes(scenario: ExperimentSpec) -> list[Probe]:
     timeout_s, warmup_s = scenario.cluster.base_timeout_ms / 1000, compute_warmup_s(scenario)
     whole_run, onset = Timing(0, LASTING_S), Timing(warmup_s + 1.3 * timeout_s, LASTING_S)
     burst = Disturbance(BURST, "", replace(onset, length_s=timeout_s), 0.65)
-    restart = Disturbance("crash", "random:1", Timing(timeout_s, timeout_s / 2, onset.start_s), 0)
+    restart = Disturbance("crash", "random:1", Timing(onset.start_s + timeout_s, timeout_s / 2), 0)
+    stretch = Disturbance("stretch-timeout", "random:f", Timing(warmup_s, LASTING_S), 0.6)
     highest, lowest = (HIGHEST_HINT,), (LOWEST_HINT,)
     shortest = (PhaseSpec(timeout_ms=LOWEST_HINT.timeout_ms),)
     split = HIGHEST_HINT, replace(shortest[0], select=SelectionSpec(count="majority"))
@@ -64,7 +71,7 @@ def list_disturbed_probes(scenario: ExperimentSpec) -> list[Probe]:
         return Probe((Disturbance(kind, "random:f", timing, strength),), list(policies))
 
     return [
-        build_probe("stretch-timeout", Timing(warmup_s, LASTING_S), 0.6, highest),
+        Probe((stretch,), [highest]),
         Probe(
             (Disturbance("crash", LEADER, onset, 0),),
             [highest, (HIGHEST_HINT, replace(_SILENCE, when="during-fault"))],
@@ -78,7 +85,7 @@ def list_disturbed_probes(scenario: ExperimentSpec) -> list[Probe]:
         build_probe("withhold-payload", whole_run, 0, byzantine_leaders, byzantine_peers),
         build_probe("silent", onset, 0, byzantine_leaders),
         build_probe("stretch-timeout", onset, 0.6, merge_fields(byzantine_leaders, HIGHEST_HINT)),
-        Probe((Disturbance("stretch-timeout", "random:f-1", whole_run, 0.6), restart), [highest]),
+        Probe((replace(stretch, nodes="random:f-1"), restart), [highest]),
     ]
 
 

@@ -18,7 +18,7 @@ from gact.search.candidates import Candidate, ExperimentBuilder, Setting
 from gact.search.comparison import MATERIAL_SCORE
 from gact.search.corpus import TRIAL_SEED_COUNT, Corpus, Trial
 from gact.search.disturbances import DisturbanceSpace, add_single_fault, shift_fraction
-from gact.search.probes import iterate_rule_probes, list_disturbed_probes
+from gact.search.probes import build_early_restart, iterate_rule_probes, list_disturbed_probes
 from gact.search.rules import Rules, RuleSpace, list_range_ends, merge_fields, split_fields
 from gact.spec.faults import FaultKind
 
@@ -115,8 +115,11 @@ class GuidedSampler(RandomSampler):
         policies = list(iterate_rule_probes(scenario, space)) * settings.varies_advice
         if not settings.varies_faults:
             policies[:0] = [*zip(space.iterate_constant_hints()), *space.iterate_split_timeouts()]
+        restarts = (build_early_restart(scenario),) * settings.varies_faults
         for start in range(0, len(policies), _GROUP_SIZE):
-            setting = replace(self._draw_setting(), disturbances=())
+            setting = self._find_setting(
+                lambda: replace(self._draw_setting(), disturbances=restarts)
+            )
             yield self._build_group(setting, policies[start:])
         for probe in list_disturbed_probes(scenario) * settings.varies_faults:
             setting = replace(self._draw_setting(), disturbances=probe.disturbances)
