@@ -58,7 +58,7 @@ def list_disturbed_probes(scenario: ExperimentSpec) -> list[Probe]:
     timeout_s, warmup_s = scenario.cluster.base_timeout_ms / 1000, compute_warmup_s(scenario)
     whole_run, onset = Timing(0, LASTING_S), Timing(warmup_s + 1.3 * timeout_s, LASTING_S)
     burst = Disturbance(BURST, "", replace(onset, length_s=timeout_s), 0.65)
-    restart = Disturbance("crash", "random:1", Timing(onset.start_s + timeout_s, timeout_s / 2), 0)
+    restart = Disturbance("crash", "0", Timing(onset.start_s + timeout_s, timeout_s / 2), 0)
     stretch = Disturbance("stretch-timeout", "random:f", Timing(warmup_s, LASTING_S), 0.6)
     highest, lowest = (HIGHEST_HINT,), (LOWEST_HINT,)
     shortest = (PhaseSpec(timeout_ms=LOWEST_HINT.timeout_ms),)
@@ -85,7 +85,8 @@ def list_disturbed_probes(scenario: ExperimentSpec) -> list[Probe]:
         build_probe("withhold-payload", whole_run, 0, byzantine_leaders, byzantine_peers),
         build_probe("silent", onset, 0, byzantine_leaders),
         build_probe("stretch-timeout", onset, 0.6, merge_fields(byzantine_leaders, HIGHEST_HINT)),
-        Probe((replace(stretch, nodes="random:f-1"), restart), [highest]),
+        # Drawn sets could share the restarted node, and no checker reads a Byzantine one.
+        Probe((replace(stretch, nodes=f"1-{scenario.cluster.get_f() - 1}"), restart), [highest]),
     ]
 
 
