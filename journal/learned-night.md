@@ -42,3 +42,10 @@ Only the six `steady` experiments had a verdict. Finished runs had taken 7,069 C
 - The first minute is nearly serial: advisor trials and pilots.
 
 Memory peaked near 40 GB.
+
+## On Ray, with lost hosts
+
+**The questions.** The scripted night now takes 45 minutes on 32 cores, so the learned one cannot end within an hour there. Do the runner and the
+model's replicas keep up with 192 cores, do two lost hosts change a digest, and what are the night's total CPU time and verdicts? Four Ray hosts on one
+machine gave equal digests, but cannot load the runner. 24 borrowed hosts of 8 cores and a runner answer this. Twelve of them then run 1,000 live nodes,
+whose copies of the log no single disk can take.

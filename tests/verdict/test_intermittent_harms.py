@@ -175,3 +175,13 @@ def test_pooling_does_not_clear_a_run_that_ends_in_a_halt(tmp_path):
     experiments = [Experiment(replace(spec, seed=seed), other) for seed in range(100, 200)]
     decision, _ = decide_experiments([Experiment(spec, halted), *experiments])
     assert decision.statuses["liveness"] == decision.statuses["recovery"] == "inconclusive"
+
+
+def test_seeds_pool_a_difference_of_a_span_that_got_no_trial(short_stall):
+    """The verdict does not list a span's statistics, and a harmed dimension gets no more trials."""
+    _, verdict = short_stall
+    span = {"episode_s": (35, 45), "phase_s": (35, 45), "has_faulty_leader": False}
+    item = replace(verdict.differences[0], **span, draw_index=None, pairs=(), result="undecided")
+    verdicts = [replace(verdict, differences=(*verdict.differences, item)), *[verdict] * 3]
+    experiments = [Experiment(build_spec(6000, seed=seed), x) for seed, x in enumerate(verdicts)]
+    assert decide_experiments(experiments)[0].statuses["liveness"] == "harmed"

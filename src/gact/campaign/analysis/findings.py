@@ -385,8 +385,11 @@ def _iterate_pairs(verdict: Verdict) -> Iterator[tuple[StatisticKey, PairValues]
             statistic,
             PairValues(0, item.advised if is_attributed else item.control, item.control),
         )
-    # A recovery that only replicate pairs compare is not in `verdict.statistics`.
+    # `verdict.statistics` lacks a span, and a recovery that only replicate pairs compare.
+    listed = set(map(identify_statistic, verdict.statistics))
     for statistic, difference in differences.items():
+        if statistic not in listed and not difference.pair_index and difference.draw_index is None:
+            yield statistic, PairValues(0, difference.advised, difference.control)
         yield from ((statistic, pair) for pair in difference.pairs)
 
 
