@@ -73,7 +73,9 @@ def _find_stalled_round(replica: Replica) -> int:
     for round_number in range(replica.tree.tip.round + 1, last_round + 1)[-SPAN_ROUND_COUNT:]:
         collection = COLLECTIONS[round_number % OPEN_ROUND_COUNT]
         arrival_us = get_maximum(arrival_us, environment[collection.arrival_us])
-    due_us = arrival_us + replica.config.base_timeout_us // 2
+    # On a long path, pieces are as far apart as they are late.
+    pause_us = _get_awaited_round_count(replica) * replica.config.round_interval_us // 2
+    due_us = arrival_us + get_maximum(replica.config.base_timeout_us // 2, pause_us)
     return last_round * flag_less(due_us, environment.now_us)
 
 
