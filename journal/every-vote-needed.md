@@ -62,6 +62,9 @@ What failed:
 - At most seven stripes, all on the fastest links: 17% more mean latency over 16 runs. With parity only for lost roots, 33% more.
 - Waiting a round trip for a distant neighbor before the next repair: 9% more, so it applies only to a suspected zone.
 - Two agreeing QCs alone. With equal distances the same live nodes are last in each round, and parity never ended.
+- At least six data pieces wherever parity exceeds a half. The planner omits the slowest receivers' links, so it can prefer 3 of 7 pieces, at 100 ms
+  per MB, to 7 of 24, at 70. That seed's whole run had a p99 of 86 s. The rule cut its mean latency over 120 s from 25 to 5 s, but doubled that
+  of another seed, and left three as they were. A term for those links in the planner's model is the next thing to try.
 
 A leader with invalid signatures answers probes, so a third of the views still fail. A round costs about 0.55 s and 65 ms per MB, so such
 a cluster carries the load only with blocks of 20 MB. Its backlog grows for as long as that fault lasts.

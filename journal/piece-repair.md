@@ -19,7 +19,7 @@ All figures are simulations on a host with a load of 40 to 100, so CPU times var
 
 A node whose pieces stop asks, in turn: the next group for pieces, the one after it, the next group for a whole copy, the roots for pieces, and
 the second group for a whole copy. If the round is certified and those have failed, or no piece has come at all, it *suspects its zone* for two
-timeouts and starts again in the next zone. A relay answers each requester once for each of the last four rounds.
+timeouts and makes one more pass in the next zone. After six rounds in a row that no repair has completed, it pauses its repairs. A relay answers each requester once for each of the last four rounds.
 
 ## Each change
 
@@ -29,6 +29,7 @@ timeouts and starts again in the next zone. A relay answers each requester once 
 | The repairs above; a withheld round is not awaited once a later one has arrived | The same, three seeds | 23 to 28 CPU-s; lag 20 to 25 s | 4 to 8; 7 to 10 s; nothing spilled |
 | A further range waits for its full size | A healed partition | 11,500 responses | 9,000 |
 | Four sources until one is late or distant | The same | 9,000; lag 4.6 s | 6,700; 4.9 s |
+| Repairs pause while they keep failing | A fifth of 300 nodes 800 ms away | 18 CPU-s; lag 18 s | 13; 9 s |
 | Each source's queued bytes are a field, and scans end early | The same | 370 to 510 µs a response | 200 to 300 |
 | A source's round trip is bounded by that of the nearest one | 3 MB behind 0.4 Mbit/s, seven rates | 70 to 80 s | 69 to 73 s |
 | Stripes are planned for the mean of eight blocks | Default load under CUBIC, no fault | 4.5 queries a round | 0.4 |
@@ -47,6 +48,7 @@ and a round trip late.
 |---|---|
 | Asking for a certified round's pieces in a cluster of one zone | The relays that were still sending sent copies. A distant node lagged 28 s instead of 3. |
 | Awaiting nothing once the first gap has stalled | It also gave up the newest rounds, whose pieces were on their way. Only that gap is overdue now. |
+| A first gap is overdue 1 s after its last piece, at any lateness | Of 200 nodes 800 ms away, one lagged 61 s. Twice the recent lateness gives 16 s, but raises the longest lag of the region at 200 Mbit/s from 10 to 16 s. |
 | Learning lateness only from the node's own relays | No difference in 15 runs |
 | Full ranges on thin links too | 76 to 80 s instead of 73 in the case above |
 | One range in flight until the first late response | A quarter fewer responses, but 2 s more lag |
@@ -59,4 +61,6 @@ Under faults a piece meets 11 to 18 states, or 37 beside equivocators. They diff
 the pacemaker. `orphans` and `retained_generations` have 1.2 to 2.9, so making them variables would gain little.
 
 A kernel program that reads no state could handle the pieces that neither open nor complete a round. Pieces are 8 to 11% of most runs with faults and
-21% of `forged-messages`. Those steps are the cheaper ones, and a Byzantine node's would remain, so the estimate is 3% and 6%.
+21% of `forged-messages`. Timed apart, the correct nodes' steps of pieces that change no state are 3% of a run without faults, 3 to 5% beside withholding,
+forging or equivocating nodes, and 9% with replays or a lossy region. That bounds the gain. It would be larger with many nodes on slow links,
+which each have their own state.

@@ -57,8 +57,8 @@ This derives the progress deadline D, with the symbols of docs/reference/promise
 
 Step 4 assumes that the voters hold the parent block. If the quorum needs a node that lacks B bytes, and its link has a spare rate b:
 
-1. It begins within T/4 of seeing the QC. If it awaits late pieces, it begins T/2 after the last of them once a later payload has arrived, and
-   at the latest after two failed views.
+1. It begins within T/4 of seeing the QC. If it awaits late pieces, it begins T/2, or twice their recent lateness, after the last of them once a
+   later payload has arrived, and at the latest after two failed views.
 2. A listing or a range times out after at most max(3T, M), and goes to another source. Listings go to up to three sources at once.
 3. The transfer takes about B/b, and was [measured](catch-up.md#the-rewrite-ranges-under-one-window) at up to 1.54 times that. B is at most
    a snapshot and the blocks since it, so about three times the state, or the state and `snapshot_interval_bytes`.
