@@ -48,7 +48,7 @@ The ratio is that of the mean latency on six fresh seeds, which differ between t
 The CPU times were meant to be equal, and are not. In `crashed-leaders` both found the same advice. The winner of `slow-leaders` is one
 of the split timeouts that screening tries, which were added with that attack in mind.
 
-## Against random sampling
+## The first comparison with random sampling
 
 `benchmarks/planted_weaknesses.py` has six weaknesses. **The author of the search planted them, and tuned on them.** The table has the
 CPU-seconds of the trials plus those of the verdicts, on a host with a load of 35 to 60 on 32 cores. Both samplers have the same
@@ -76,6 +76,57 @@ mutations, and a third of the groups became random. These changes were not measu
 synthetic chain of states, where it leads to about eight times as many deep trials. The guided sampler remains the default for its
 results on advice alone, and on harms of three or more parts in the synthetic tests. Five seeds and weaknesses of another author may overturn that.
 
+## Probes, and verdicts without forks
+
+A second author added six weaknesses. Their known attacks showed two things. Most edits of the guard fail a promise as soon as the
+rule is reached, long before they cost time. And a verdict spent most of its time on forks of differences that the search did not need.
+
+| Change | Gain by itself, in CPU-seconds at 16 nodes |
+|---|---|
+| A promise that fails under advice only is the harm, and gets no retrial, fork or replicate | The verdict takes 1 to 3. Before, `fallback` and `envelope` could confirm nothing, because they belong to no dimension: `shallow-streak` was never confirmed. |
+| Replicate pairs first, and forks only if those confirm nothing | `fast-refill`: 6 instead of 53. `no-heartbeat`: 7 instead of 15. A suspect that pairs do not confirm costs about 10 more. |
+| 20 probes come first (`probes.py`) | The difference between the samplers below |
+| A niche includes the effects of its disturbances | Not measured alone. Without it, one allowed failed view hid every harm of a Byzantine nominee. |
+| One leader of each niche is repeated until it has all seeds | `no-heartbeat`: 10 and 10 of trials instead of 19 and 32, on other seeds. Equal trials had taken turns. |
+| The benchmark tests its suspects after 8 trials instead of 32 | Random sampling, seed 11: 9 instead of 25, 45 instead of 46, and 26 instead of 119 |
+
+All changes but the probes apply to both samplers. The table has the trials plus the verdicts, on a host with a load of 35 to 65.
+No generation started after 100 s. **The probes were tuned on these twelve weaknesses**, with the seeds 1 and 2.
+
+| Weakness | Guided, seed 11 | Guided, seed 12 | Random, seed 11 |
+|---|---|---|---|
+| `binding-extension` | 6 + 1 | 4 + 1 | 8 + 2 |
+| `fast-refill` | 12 + 8 | 9 + 6 | missed |
+| `free-extension` | 6 + 1 | 5 + 1 | missed |
+| `large-buckets` | 6 + 2 | 5 + 2 | 7 + 2 |
+| `no-budgets` | 13 + 8 | 10 + 6 | missed |
+| `no-congestion-window` | 32 + 6 | 26 + 15 | 31 + 14 |
+| `no-early-quorum` | 22 + 7 | 22 + 5 | missed |
+| `no-heartbeat` | 10 + 6 | 10 + 6 | 14 + 12 |
+| `no-load-rule` | 13 + 7 | 10 + 5 | 26 + 6 |
+| `no-silent-nominee` | 22 + 119 | interrupted | missed |
+| `restart-refills` | 54 + 1 | 24 + 2 | 52 + 1 |
+| `shallow-streak` | 6 + 1 | 4 + 1 | 5 + 1 |
+
+The medians of seed 11 are 20 s and 49 s, which misses the target of a third. Random sampling reaches a rule that any long timeout
+reaches as soon as a probe does, and the first generation and a verdict cost at least 5 s. A restart was then added to the rule
+probes, after which `restart-refills` took 8 + 1 on both seeds. `no-silent-nominee` costs one shortened view, which is barely material.
+
+As a test of generality, 24 further edits each removed or changed one rule, limit, alarm, charge or mode switch. The probes were not
+tuned on them, and failed a promise for 20. They missed free charges of `batch-limit`, `peers` and `shorter-timeout`, and a nominee for
+a reserved view. The planted defects of the last two budgets in tests/defects need other settings than the defaults.
+
+These did not work, or were not built.
+
+- **Several disturbances in one probe.** A stretching leader and recurring restarts scored up to 2.1 under the intact guard, with
+  much noise. They took the retrials and led the niches. One such probe remains, as the last.
+- **Every disturbance from time 0.** Failed views then delay the streak, and a broken budget first failed its check at 21 to 28 s. Only those that
+  fail no view, and crashes, start at 0.
+- **Recurring crashes of the leader** scored 1.2 against 1.4 for one, and their verdict took 50 s against 15 s.
+- **Pairs only if all four seeds have the harm.** Pairs also confirmed a harm that two of three seeds had, and missed one that all had.
+- **A split of just enough nodes to deny a quorum** did harm on two of three seeds, and one of a majority on all.
+- Shorter trials and a full covering array were not tried. Mutations still follow coverage, as before.
+
 ## The full guard
 
 These searches took 0.5 core-hours in all, at 31 nodes. No promise failed in their 973 runs.
@@ -90,6 +141,15 @@ These searches took 0.5 core-hours in all, at 31 nodes. No promise failed in the
 
 In the first, no view fails and no alarm is raised. In the second, no node can know of a fault that has not begun. The p99 of 1.73 is one seed, and is
 neither confirmed nor explained. In the fourth, the control's own mean latency is 5 to 12 s, and the ratio over 120 s ranges from 0.5 to 2.8 by seed.
+
+With the probes, 160 trials of `any-harm.toml` and 96 of `unequal-wan.toml` took 0.4 core-hours, and failed no promise.
+
+| Network | Shrunk experiment of 30 s | Verdict | Mean latency |
+|---|---|---|---|
+| `lan` | The longest timeout, while f nodes stretch it | `harmed`: a commit gap of 4.3 s against 2.6 s | 1.00 (0.87 to 1.15) over 120 s |
+| `lan` | f nodes are nominated before 1 s of latency, or before their disks fill | `unharmed` | not run |
+| `wan` | f nodes withhold payloads, and are nominated | `harmed`: a stall time of 10.6 s against 9.3 s | 1.11 over eight pairs of 30 s, undecided |
+| `wan` | f nodes are nominated, and lose 11% of their packets | `inconclusive` without forks, and then interrupted | not run |
 
 ## Around a model
 
