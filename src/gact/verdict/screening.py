@@ -33,7 +33,7 @@ def count_required_runs(
     """Return how many whole pairs screen.
 
     All forks of a run inherit what an external advisor has drawn or learned in it, and the
-    position of a scripted one in its pattern.
+    position of a scripted one in its pattern. No fork repeats a phase between the episodes.
     """
     if spec.advisor.kind == "none":
         return 1
@@ -41,7 +41,7 @@ def count_required_runs(
     counts = [1 if can_fork and has_episodes else _count_required_trials(spec, thresholds)]
     if has_episodes and not can_fork:
         counts.append(_WHOLE_PAIR_TRIAL_COUNTS[runtime])
-    is_unbounded = spec.advisor.is_external and _is_weakened(spec)
+    is_unbounded = _is_weakened(spec) and (spec.advisor.is_external or _has_unforked_phase(spec))
     if runtime == "sim" and (is_unbounded or (has_episodes and _has_slow_pattern(spec))):
         counts.append(_WEAKENED_GUARD_TRIAL_COUNT)
     return max(counts)
@@ -62,6 +62,19 @@ def _has_slow_pattern(spec: ExperimentSpec) -> bool:
         len(phase.pattern) * (phase.period_ms or round_ms * (phase.period_round_count or 0))
         > 1000 * get_view_duration_s(spec)
         for phase in spec.advisor.phases
+    )
+
+
+def _has_unforked_phase(spec: ExperimentSpec) -> bool:
+    """Return whether the experiment has episodes, and a phase's `window_s` overlaps none of them."""
+    windows_s = [x.window_s for x in sample_episodes(list_episodes(spec)) if not x.is_interior]
+    return bool(windows_s) and any(
+        all(
+            end_s <= phase.window_s[0] or phase.window_s[1] <= start_s
+            for start_s, end_s in windows_s
+        )
+        for phase in spec.advisor.phases
+        if phase.window_s[0] < spec.duration_s
     )
 
 
