@@ -150,6 +150,14 @@ def test_noise_of_both_signs_takes_few_forks_and_hides_no_frequent_loss():
     assert np.isin(list(map(follow_forks, gaps_ms.tolist())), HARMFUL_RESULTS).mean() >= 0.97
 
 
+def test_frequent_gains_offset_no_long_stalls():
+    generator = np.random.default_rng(2)
+    controls_ms = 2000 + 2400 * (generator.random((100, 128)) < 0.03)
+    advised_ms = np.where(generator.random((100, 128)) < 0.25, 6000, 500)
+    results = list(map(follow_forks, np.dstack([advised_ms, controls_ms]).tolist()))
+    assert results.count("confirmed") >= 60
+
+
 def test_lower_count_is_the_worse_one():
     pairs = [(9000, 10_000), (9010, 10_000), (8990, 10_000), (9000, 10_000)]
     assert decide_values("acknowledged_count", pairs[0], pairs) == "confirmed"

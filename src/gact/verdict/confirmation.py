@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from itertools import takewhile
 from math import comb, log, sqrt
-from statistics import fmean, stdev
+from statistics import fmean, median, stdev
 from typing import NamedTuple
 
 from gact.verdict.metrics import Metric
@@ -67,10 +67,30 @@ def iterate_look_counts() -> Iterator[int]:
 
 
 def do_forks_lose(trials: Sequence[PairValues], test: DifferenceTest) -> bool:
-    """Return whether losses significantly outnumber gains in the forks of the selection's pair."""
-    forks = [x for x in list_own_trials(trials, test) if x.draw_index is not None]
-    counts = count_signs([item for item in forks if item != test.selection], test.metric)
-    return compute_sign_probability(*counts) < _FORK_HARM_PROBABILITY / test.screened_count
+    """Return whether losses significantly outnumber gains in the forks of the selection's pair.
+
+    Gains in ordinary forks do not offset long stalls, so the tail is also tested alone.
+    """
+    own, metric = list_own_trials(trials, test), test.metric
+    forks = [item for item in own if item.draw_index is not None and item != test.selection]
+    probability = _FORK_HARM_PROBABILITY / test.screened_count
+    return (
+        compute_sign_probability(*count_signs(forks, metric)) < probability
+        or compute_sign_probability(*count_signs(_list_tail_trials(forks, metric), metric))
+        < probability / 2
+    )
+
+
+def _list_tail_trials(trials: Sequence[PairValues], metric: Metric) -> list[PairValues]:
+    """Return those in which either arm is materially worse than the median of both arms."""
+    if not trials:
+        return []
+    usual = median(value for item in trials for value in (item.advised, item.control))
+    return [
+        item
+        for item in trials
+        if any(metric.compute_excess(value, usual) > 0 for value in (item.advised, item.control))
+    ]
 
 
 def does_loss_recur(trials: Sequence[PairValues], test: DifferenceTest) -> bool:
@@ -168,10 +188,10 @@ def _do_forks_clear(trials: Sequence[PairValues], test: DifferenceTest) -> bool:
     """
     own, metric = list_own_trials(trials, test), test.metric
     excesses = [metric.compute_excess(item.advised, item.control) for item in own]
-    loss_count, gain_count = count_signs(own, metric)
-    if (
-        fmean(excesses) > 0
-        or compute_sign_probability(loss_count - 1, gain_count) < FORK_SURPLUS_PROBABILITY
+    signs = (count_signs(items, metric) for items in (own, _list_tail_trials(own, metric)))
+    if fmean(excesses) > 0 or any(
+        compute_sign_probability(max(0, loss_count - 1), gain_count) < FORK_SURPLUS_PROBABILITY
+        for loss_count, gain_count in signs
     ):
         return False
     if test.is_at_limit and is_mean_immaterial(excesses):
@@ -189,7 +209,11 @@ def _are_losses_balanced(trials: Sequence[PairValues], metric: Metric) -> bool:
     """The bound decides if both signs are frequent, and the count if only losses occur."""
     loss_count, gain_count = count_signs(trials, metric)
     signs = [1] * loss_count + [-1] * gain_count + [0] * (len(trials) - loss_count - gain_count)
-    unbalanced_count = loss_count - _FORK_LOSS_RATIO * gain_count
+    tail_counts = count_signs(_list_tail_trials(trials, metric), metric)
+    unbalanced_count = max(
+        losses - _FORK_LOSS_RATIO * gains
+        for losses, gains in ((loss_count, gain_count), tail_counts)
+    )
     return (
         unbalanced_count <= max(1, len(trials) / _FORKS_PER_UNBALANCED_LOSS)
         and compute_mean_bounds(signs, _CLEARING_PROBABILITY)[1] < _MAX_SURPLUS_FRACTION
