@@ -93,6 +93,9 @@ class Episode(NamedTuple):
     def has_start(self) -> bool:
         return not all(item.is_end for item in self.transitions)
 
+    def has_start_before(self, time_s: float) -> bool:
+        return any(not item.is_end and item.time_s < time_s for item in self.transitions)
+
     @property
     def ends_earlier_disturbance(self) -> bool:
         return any(x.is_end and x.window_s[0] <= self.fork_time_s for x in self.transitions)

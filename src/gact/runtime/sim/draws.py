@@ -92,7 +92,9 @@ def redraw_simulation(
     omitted = exposure if fork_id.draw_index < len(exposures) else None
     earlier, leaders = (_draw_leaders(spec, episode, omitted, random) for _ in range(2))
     simulation.replace_leaders(first_view, tuple(earlier))  # for the views of the delay
-    delay_us = _delay_episode(simulation, spec, episode, exposure, random)
+    # A fixed position in the views would also fix that of an earlier start, which biases a test.
+    is_later = exposure is not None and episode.has_start_before(exposure.window_s[0])
+    delay_us = _delay_episode(simulation, spec, episode, omitted if is_later else exposure, random)
     round_number = max(simulation.find_highest_round(), 1)
     delayed_view = layout.get_view(round_number) + lead_count
     if exposure is not None:
