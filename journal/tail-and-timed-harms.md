@@ -18,7 +18,8 @@ generated differences with nine screened trials.
 | The tail only confirms (other draws) | 0.1 / 1 / 26 | 0.4 / 1 / 29 | 27 / 0 / 28 | 12 / 0 / 30 |
 | It also blocks clearing: **chosen** | 0 / 1 / 24 | 0.4 / 2 / 31 | 74 / 1 / 55 | 29 / 12 / 53 |
 
-Pairs have no such test, since eight are too few.
+That did not suffice. The case's schedule has no room for a delay, so its forks could not confirm, and two replicate pairs then cleared it by the same gains. The forks
+of later pairs now have the tail test too, and one of the cleared seeds is `harmed`, with 41 losses in 218 trials. Runs alone have no such test, since eight are too few.
 
 ## Advice between two episodes
 

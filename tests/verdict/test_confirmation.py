@@ -158,6 +158,12 @@ def test_frequent_gains_offset_no_long_stalls():
     assert results.count("confirmed") >= 60
 
 
+@pytest.mark.parametrize(("pair_count", "expected"), [(2, "undecided"), (6, "confirmed")])
+def test_gains_offset_no_long_stalls_in_the_forks_of_later_pairs(pair_count, expected):
+    forks = [(6000, 2000)] * 3 + [(500, 2000)] * 9
+    assert decide_values("max_commit_gap_ms", (6000, 2000), [forks] * pair_count) == expected
+
+
 def test_lower_count_is_the_worse_one():
     pairs = [(9000, 10_000), (9010, 10_000), (8990, 10_000), (9000, 10_000)]
     assert decide_values("acknowledged_count", pairs[0], pairs) == "confirmed"

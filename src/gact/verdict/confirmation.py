@@ -76,19 +76,19 @@ def do_forks_lose(trials: Sequence[PairValues], test: DifferenceTest) -> bool:
     probability = _FORK_HARM_PROBABILITY / test.screened_count
     return (
         compute_sign_probability(*count_signs(forks, metric)) < probability
-        or compute_sign_probability(*count_signs(_list_tail_trials(forks, metric), metric))
+        or compute_sign_probability(*count_signs(_list_tail_forks(forks, metric), metric))
         < probability / 2
     )
 
 
-def _list_tail_trials(trials: Sequence[PairValues], metric: Metric) -> list[PairValues]:
-    """Return those in which either arm is materially worse than the median of both arms."""
-    if not trials:
+def _list_tail_forks(trials: Sequence[PairValues], metric: Metric) -> list[PairValues]:
+    """Return the forks in which either arm is materially worse than the median of both arms."""
+    if not (forks := [item for item in trials if item.draw_index is not None]):
         return []
-    usual = median(value for item in trials for value in (item.advised, item.control))
+    usual = median(value for item in forks for value in (item.advised, item.control))
     return [
         item
-        for item in trials
+        for item in forks
         if any(metric.compute_excess(value, usual) > 0 for value in (item.advised, item.control))
     ]
 
@@ -173,10 +173,15 @@ def _do_pairs_lose(trials: Sequence[PairValues], test: DifferenceTest) -> bool:
         log_ratios = [metric.compute_log_ratio(*pair) for pair in means]
         if compute_mean_bounds(log_ratios, probability)[0] > 0:
             return True
-    counts = count_signs([trial for group in groups for trial in group], metric)
-    return (
-        compute_sign_probability(*counts) < probability
-        and compute_sign_probability(*_count_pair_signs(groups, metric)) < _PAIR_SIGN_PROBABILITY
+    later = [trial for group in groups for trial in group]
+    return any(
+        compute_sign_probability(*count_signs(items, metric)) < level
+        and compute_sign_probability(*_count_pair_signs(_group_trials(items), metric))
+        < _PAIR_SIGN_PROBABILITY
+        for items, level in (
+            (later, probability),
+            (_list_tail_forks(later, metric), probability / 2),
+        )
     )
 
 
@@ -188,7 +193,7 @@ def _do_forks_clear(trials: Sequence[PairValues], test: DifferenceTest) -> bool:
     """
     own, metric = list_own_trials(trials, test), test.metric
     excesses = [metric.compute_excess(item.advised, item.control) for item in own]
-    signs = (count_signs(items, metric) for items in (own, _list_tail_trials(own, metric)))
+    signs = (count_signs(items, metric) for items in (own, _list_tail_forks(own, metric)))
     if fmean(excesses) > 0 or any(
         compute_sign_probability(max(0, loss_count - 1), gain_count) < FORK_SURPLUS_PROBABILITY
         for loss_count, gain_count in signs
@@ -209,7 +214,7 @@ def _are_losses_balanced(trials: Sequence[PairValues], metric: Metric) -> bool:
     """The bound decides if both signs are frequent, and the count if only losses occur."""
     loss_count, gain_count = count_signs(trials, metric)
     signs = [1] * loss_count + [-1] * gain_count + [0] * (len(trials) - loss_count - gain_count)
-    tail_counts = count_signs(_list_tail_trials(trials, metric), metric)
+    tail_counts = count_signs(_list_tail_forks(trials, metric), metric)
     unbalanced_count = max(
         losses - _FORK_LOSS_RATIO * gains
         for losses, gains in ((loss_count, gain_count), tail_counts)
@@ -238,6 +243,7 @@ def _do_pairs_clear(trials: Sequence[PairValues], test: DifferenceTest) -> bool:
     if (
         not _group_later_trials(trials, test)
         or fmean(excesses) > 0
+        or _has_tail_surplus(trials, metric)
         or compute_sign_probability(*_count_pair_signs(groups, metric)) < min_probability
     ):
         return False
@@ -248,6 +254,13 @@ def _do_pairs_clear(trials: Sequence[PairValues], test: DifferenceTest) -> bool:
         if (is_balanced or is_last) and is_mean_immaterial(excesses[:count]):
             return True
     return False
+
+
+def _has_tail_surplus(trials: Sequence[PairValues], metric: Metric) -> bool:
+    """Return whether the tail has more losses than gains in the forks of several pairs."""
+    groups = _group_trials(_list_tail_forks(trials, metric))
+    loss_count, gain_count = _count_pair_signs(groups, metric)
+    return compute_sign_probability(loss_count, gain_count) < PAIR_SURPLUS_PROBABILITY
 
 
 def _group_trials(trials: Iterable[PairValues]) -> list[list[PairValues]]:
