@@ -66,7 +66,7 @@ def _has_slow_pattern(spec: ExperimentSpec) -> bool:
 
 
 def _has_unforked_phase(spec: ExperimentSpec) -> bool:
-    """Return whether the experiment has episodes, and a phase's `window_s` overlaps none of them."""
+    """Return whether there are episodes, and a phase's `window_s` overlaps none of them."""
     windows_s = [x.window_s for x in sample_episodes(list_episodes(spec)) if not x.is_interior]
     return bool(windows_s) and any(
         all(
