@@ -27,13 +27,14 @@ number of further forks of a selected difference.
 |---|---|---|---|---|---|---|---|
 | Before: surplus bound 15%, at 16, 32, 64 and 128 | 0.0 / 0 / 28 | 0.2 / 2 / 54 | 0.1 / 2 / 61 | 75 / 0 / 54 | 55 / 25 / 104 | 93 / 2 / 76 | 64 / 24 / 102 |
 | The same at 12, 20, 28, 37 and so on | 0.0 / 0 / 25 | 0.2 / 1 / 41 | 0.1 / 2 / 47 | 75 / 0 / 43 | 57 / 22 / 89 | 93 / 2 / 60 | 66 / 21 / 87 |
-| Bound 20%, and few unbalanced losses: **chosen** | 0.0 / 0 / 16 | 0.2 / 1 / 26 | 0.1 / 1 / 33 | 72 / 0 / 41 | 54 / 16 / 80 | 92 / 2 / 59 | 64 / 17 / 82 |
+| Bound 20%, and few unbalanced losses | 0.0 / 0 / 16 | 0.2 / 1 / 26 | 0.1 / 1 / 33 | 72 / 0 / 41 | 54 / 16 / 80 | 92 / 2 / 59 | 64 / 17 / 82 |
 | Bound 25%, and few unbalanced losses | 0.0 / 0 / 15 | 0.2 / 0 / 21 | 0.1 / 1 / 24 | 72 / 0 / 41 | 49 / 12 / 70 | 90 / 1 / 57 | 60 / 12 / 73 |
 | No bound, a surplus of at most one in 12 | 0.0 / 0 / 14 | 0.2 / 0 / 20 | 0.1 / 1 / 20 | 72 / 0 / 41 | 45 / 13 / 65 | 85 / 1 / 53 | 56 / 12 / 67 |
 
 The last rule takes a third of the forks, and I chose it first. On the corpus it cleared two real harms after 12 forks, at 4 losses to 4 gains and at 3 to 2. They
-later reached 26 to 7 and 14 to 2. The chosen rule confirms both at 49. **Half the forks is what equal detection allows; a third costs up to ten points of it.** The
-chosen rule also clears some harms that were left open before: 30% instead of 20% in the fifth column, of which the screening misses a part in both.
+later reached 26 to 7 and 14 to 2. The third rule confirms both at 49, with half the forks. But it clears harms that were left open before: 30% instead of 20% in the fifth
+column, and 19% instead of 12% in the last. That is more wrong answers for less CPU time, so **the bound is 15% again, with the count of unbalanced losses**. In 500 further draws of the fifth
+column, bounds of 20, 17 and 15% cleared 118, 80 and 59 harms, and harmless noise took 24, 27 and 32 forks. Of 2,000 harmless log-normal ones, 41 stay open with 20%, and 65 with 15%. The other measurements of this entry, and the nights at d051b19d and dfe52d0d, had 20%.
 
 The bound alone would clear two losses in 20 noiseless trials, and found p = 0.1 half as often. The count of unbalanced losses prevents that. The table has one in 12;
 the code has one in 16, which is stricter. An earlier look's clearing stands unless later forks contradict it, since the statistics of an episode share their forks.

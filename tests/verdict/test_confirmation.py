@@ -87,12 +87,12 @@ def test_result_of_a_commit_gap(screened, pairs, expected):
 @pytest.mark.parametrize(
     ("forks", "is_at_limit", "expected"),
     [
-        ([EQUAL] * 10, False, "undecided"),
-        ([EQUAL] * 11, False, "cleared"),
+        ([EQUAL] * 11, False, "undecided"),
+        ([EQUAL] * 15, False, "cleared"),
         ([LOSS, GAIN] * 3 + [GAIN] + [EQUAL] * 4, False, "undecided"),  # too few for that noise
-        ([LOSS, GAIN] * 6 + [GAIN] + [EQUAL] * 14, False, "cleared"),
-        ([EQUAL] * 11 + [LOSS] * 2 + [EQUAL] * 6, False, "cleared"),  # at the first look
-        ([EQUAL] * 11 + [LOSS] * 5 + [EQUAL] * 3, False, "undecided"),  # it was cleared too early
+        ([LOSS, GAIN] * 6 + [GAIN] + [EQUAL] * 22, False, "cleared"),
+        ([EQUAL] * 19 + [LOSS] * 2 + [EQUAL] * 6, False, "cleared"),  # at an earlier look
+        ([EQUAL] * 19 + [LOSS] * 5 + [EQUAL] * 3, False, "undecided"),  # it was cleared too early
         ([GAIN, GAIN] + [EQUAL] * 13, False, "cleared"),
         ([LOSS] + [EQUAL] * 14, False, "undecided"),
         ([LOSS] + [EQUAL] * 30, False, "cleared"),
@@ -145,7 +145,9 @@ def test_losing_pairs_are_cleared_if_a_control_is_as_bad():
 def test_noise_of_both_signs_takes_few_forks_and_hides_no_frequent_loss():
     generator, shape = np.random.default_rng(1), (300, 128, 2)
     gaps_ms = 900 + 2500 * (generator.random(shape) < 0.2)
-    assert np.mean([count for _, count in map(count_followed_forks, gaps_ms.tolist())]) < 30
+    assert np.mean([count for _, count in map(count_followed_forks, gaps_ms.tolist())]) < 40
+    rarer_ms = gaps_ms + [2800, 0] * (np.random.default_rng(2).random((*shape[:2], 1)) < 0.25)
+    assert list(map(follow_forks, rarer_ms.tolist())).count("cleared") <= 45
     gaps_ms[..., 0] += 2800 * (generator.random(shape[:2]) < 0.5)
     assert np.isin(list(map(follow_forks, gaps_ms.tolist())), HARMFUL_RESULTS).mean() >= 0.97
 
@@ -203,7 +205,7 @@ def test_equal_arms_are_rarely_harm_and_a_tripled_gap_mostly_is(draw_gaps_ms):
     # In the worst case, all forks of a run repeat what it had by chance.
     assert compute_harmed_share(gaps_ms[:2000, :, None].repeat(4, axis=2)) <= 0.005
     results = list(map(follow_forks, draw_gaps_ms(generator, (2000, 128, 2)).tolist()))
-    assert np.isin(results, HARMFUL_RESULTS).mean() <= 0.005 and results.count("open") <= 60
+    assert np.isin(results, HARMFUL_RESULTS).mean() <= 0.005 and results.count("open") <= 70
     controls_ms = 2000 + gaps_ms[:300, :, 1]
     advised_ms = 3 * controls_ms * generator.lognormal(0, 0.2, controls_ms.shape)
     assert compute_harmed_share(np.stack((advised_ms, controls_ms), axis=2)) >= 0.95

@@ -24,7 +24,7 @@ _CLEARING_PROBABILITY = 0.1  # that one test clears a mean that is exactly at it
 # intermittent harm, so two losses and no gain suffice.
 FORK_SURPLUS_PROBABILITY, PAIR_SURPLUS_PROBABILITY = 0.05, 0.26
 # Before the last trial, a difference is cleared only if its losses are about balanced by gains.
-_MAX_SURPLUS_FRACTION = 0.2  # of the forks; the surplus's upper bound must be below it
+_MAX_SURPLUS_FRACTION = 0.15  # of the forks; the surplus's upper bound must be below it
 _FORK_LOSS_RATIO, _PAIR_LOSS_RATIO = 1.25, 1.5  # the losses that one gain balances
 _FORKS_PER_UNBALANCED_LOSS = 16
 _ORDINARY_RATIO, _OUTLIER_RATIO, _EXTREME_RATIO = 1.1, 2, 5  # to the worst control

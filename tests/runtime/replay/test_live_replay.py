@@ -93,7 +93,8 @@ def test_striped_run_with_an_inconsistent_leader_and_a_crashed_relay_replays(tmp
     run_live(spec, tmp_path)
     assert_promises_pass(tmp_path)
     entries = [entry for items in read_records(tmp_path).values() for entry, _ in items]
-    assert {0, 1} <= {entry.attempt for entry in entries if isinstance(entry, SentPieces)}
+    # A leader that has used all stripes skips attempt 1, and live timing selects that round.
+    assert {entry.attempt for entry in entries if isinstance(entry, SentPieces)} > {0}
     event_count, difference = replay_live(tmp_path, 7, None)
     assert event_count > 1000 and difference is None
 
