@@ -42,6 +42,24 @@ The region's relays had queues of 10 s, so a round's first piece came after its 
 more, by which time the sources had pruned it. The queries without a fault came from stripes that the previous round had not used: those were cold,
 and a round trip late.
 
+## Slow links starved
+
+A study of unequal nodes found a broken `progress` promise that these rules had caused. A quarter of 31 nodes on `wan` had 100 Mbit/s, and the load took 37% of that.
+The slow nodes missed each QC, so leaders planned more parity, which filled their links, and their repairs from another zone added copies. The table has the longest lag
+in 180 s, without advice.
+
+| Rules | Seeds 1, 2, 5 and 7 | The learned `silent-nodes` at 150 nodes, 360 s: mean; p99 |
+|---|---|---|
+| Before this entry | 33, 14, 67 and 2 s | |
+| As above | 168, 132, 156 and 167 s; all fail | 1.9; 6.3 s |
+| No plan around absent relays | 137 and 91 s in the first two | |
+| No repair from another zone | 130 and 36 s in the first two | |
+| Parity is limited to what the slowest link carries, and no other zone is asked if that is under threefold | 7, 22, 14 and 2 s | 2.9; 16.5 s |
+| **The same, but only while under a third of the slowest nodes sign the QC** | 80, 13, 11 and 7 s | 1.9; 6.3 s |
+
+With f nodes out, the slow nodes do sign, and need the parity. Equal links are never limited. The chosen rule passed `progress` in 12 of 12 seeds. In seed 1 it is still
+worse than before this entry, with a mean latency of 9.0 s against 3.5.
+
 ## What failed
 
 | Attempt | Result |

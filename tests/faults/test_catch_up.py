@@ -51,6 +51,12 @@ def test_distant_node_reaches_the_tip_and_stays_there(name, tmp_path):
     assert compute_max_lag_s(times_s, [3], 70, 88) < 1.5
 
 
+@pytest.mark.parametrize("seed", [5, 7])
+def test_parity_and_repairs_starve_no_node_on_a_declared_slow_link(seed, tmp_path):
+    times_s = record_commit_times(load_case("slow-quarter", seed=seed), tmp_path)
+    assert compute_max_lag_s(times_s, range(31), 0, 150) < 30
+
+
 @pytest.mark.parametrize("seed", [2, 3, 4])
 def test_node_behind_a_thin_link_catches_up_with_its_spare_bandwidth(seed, tmp_path):
     """Up to 30 MB of chunks and blocks are missing, and 2.75 MB/s of the link are spare."""

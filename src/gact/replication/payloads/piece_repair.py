@@ -25,7 +25,7 @@ from gact.replication.payloads.piece_collections import (
     update_repair_timer,
 )
 from gact.replication.payloads.stripe_layout import OPEN_ROUND_COUNT, REPAIR_ROUND_COUNT
-from gact.replication.payloads.stripe_plans import MIN_STRIPE_COUNT
+from gact.replication.payloads.stripe_plans import MIN_EXPANSION_LIMIT, MIN_STRIPE_COUNT
 from gact.replication.replica import Replica
 
 _ROOTS = -1
@@ -77,7 +77,7 @@ def _record_outcome(replica: Replica, has_failed: bool) -> None:
 def _repair_round(replica: Replica, collection: Collection, round_number: int) -> int:
     """Send the queries that are due, and return the time of the next ones."""
     environment, layout = replica.environment, replica.shared.relay_tree.stripe_layout
-    has_remote_copy = len(layout.zones) > 1 and round_number <= replica.entry.high_qc.round
+    has_remote_copy = _may_ask_other_zone(replica, round_number)
     if not _lacks_payload(replica, round_number) or environment.now_us < environment[_PAUSE_EXPIRY]:
         return NEVER
     if len(layout.groups) == 1 and get_overdue_round(replica) < replica.entry.high_qc.round:
@@ -101,6 +101,17 @@ def _repair_round(replica: Replica, collection: Collection, round_number: int) -
     environment[collection.repair_count] = count + 1
     due_us = environment.now_us + idle_us + _flag_remote(replica) * replica.config.max_round_trip_us
     return due_us if count + 1 < max_count else NEVER
+
+
+def _may_ask_other_zone(replica: Replica, round_number: int) -> bool:
+    """While the slowest links are full, a missing piece is late, and a second copy adds to that."""
+    relay_tree, qc = replica.shared.relay_tree, replica.entry.high_qc
+    payload_bytes = replica.tree.committed.header.payload_bytes
+    return (
+        len(relay_tree.stripe_layout.zones) > 1
+        and round_number <= qc.round
+        and relay_tree.planner.limit_expansion(payload_bytes, qc.voters) > MIN_EXPANSION_LIMIT
+    )
 
 
 def _suspect_zone(replica: Replica) -> None:

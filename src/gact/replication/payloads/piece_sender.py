@@ -50,8 +50,10 @@ def send_pieces(replica: Replica, proposal: Proposal) -> None:
     earlier_voters = replica.tree.tip.header.parent_qc.voters
     counts = layout.count_delivered_pieces(header.proposer, voters, earlier_voters)
     size_bytes = header.payload_bytes if is_idle else _smooth_size(replica, header.payload_bytes)
-    plan = replica.shared.relay_tree.planner.select_plan(
-        size_bytes, header.proposer, loss_fraction, is_idle, counts
+    planner = replica.shared.relay_tree.planner
+    expansion = planner.limit_expansion(size_bytes, voters)
+    plan = planner.select_plan(
+        size_bytes, header.proposer, loss_fraction, is_idle, counts, expansion
     )
     environment[_DATA_COUNT], environment[_SENT_COUNT] = plan
     environment[_ROUND] = header.round

@@ -14,7 +14,7 @@ from gact.core.tcp_model import INITIAL_WINDOW_BYTES, MAX_WINDOW_BYTES
 from gact.replication.payloads.stripe_layout import StripeLayout
 
 MIN_STRIPE_COUNT = 4  # each group has as many. With fewer, one faulty root would cost too much.
-MAX_EXPANSION = 6  # of `sent_count` over `data_count`
+MIN_EXPANSION_LIMIT, MAX_EXPANSION = 2, 6  # of `sent_count` over `data_count`
 
 _PIECE_OVERHEAD_BYTES = 1 << 10  # the header, the signature and the frame
 _PARITY_DEVIATION_COUNT = 0.5
@@ -36,6 +36,10 @@ class StripePlanner:
             sorted(config.get_link_bytes_per_s(group[stripe]) for group in groups)[len(groups) // 4]
             for stripe in range(layout.stripe_count)
         ]
+        rates = [config.get_link_bytes_per_s(node) for node in range(config.node_count)]
+        slowest_rate = min(rates)
+        self._slowest_round_bytes = slowest_rate * config.round_interval_us // 1_000_000
+        self._slowest_bits = sum((rate == slowest_rate) << node for node, rate in enumerate(rates))
         self._round_trip_us = 0 if config.congestion_control == "none" else config.max_round_trip_us
         self._count_stripes = lru_cache(64)(self._compute_stripe_count)
         self.estimate_path_us = lru_cache(4)(self._estimate_path_us)
@@ -50,6 +54,7 @@ class StripePlanner:
         loss_fraction: float = 0,
         is_idle: bool = True,
         delivered_counts: tuple[int, ...] | None = None,
+        max_expansion: int = MAX_EXPANSION,
     ) -> StripePlan:
         """`is_idle` tells that the roots' connections have closed. CUBIC's are always cold.
 
@@ -66,8 +71,19 @@ class StripePlanner:
         sent_count = count - (self._layout.stripes[leader] < count)
         sent_count = min(sent_count, self._layout.stripe_count - 1)
         data_count = delivered_counts[count] if delivered_counts else expected_counts[sent_count]
-        min_count = -(-sent_count // MAX_EXPANSION)
+        min_count = -(-sent_count // max_expansion)
         return StripePlan(min(max(data_count, min_count), sent_count), sent_count)
+
+    def limit_expansion(self, payload_bytes: int, voters: bytes) -> int:
+        """Return what the slowest links carry if their nodes miss the QC, or else MAX_EXPANSION.
+
+        Every node receives the parity. More of it for an overloaded relay would starve that node.
+        """
+        signed_count = (int.from_bytes(voters, "little") & self._slowest_bits).bit_count()
+        if 3 * signed_count >= self._slowest_bits.bit_count():
+            return MAX_EXPANSION
+        expansion = self._slowest_round_bytes // max(payload_bytes, 1)
+        return min(max(expansion, MIN_EXPANSION_LIMIT), MAX_EXPANSION)
 
     def _estimate_path_us(self, payload_bytes: int, leader: int) -> int:
         """Return the time from the proposal to the last piece, on cold connections."""
