@@ -127,6 +127,22 @@ These did not work, or were not built.
 - **A split of just enough nodes to deny a quorum** did harm on two of three seeds, and one of a majority on all.
 - Shorter trials and a full covering array were not tried. Mutations still follow coverage, as before.
 
+## Weaknesses that were kept from the tuning
+
+Someone who had not written the search planted twelve weaknesses. Six joined `benchmarks/weaknesses/` for the tuning, and six were kept back. About 20 further edits had no attributable
+harm, since a budget backs up most rules. The table has CPU-seconds at dfe52d0d for the search seeds 11 and 12, with a cap of 300 s instead of 600.
+
+| Weakness | Guided | Random |
+|---|---|---|
+| `uncapped-extension` | 8, 6 | 10, not run |
+| `no-fallback` | 11, 10 | 9, 6 |
+| `inverted-voters` | 17, 20 | 13, 66 |
+| `sticky-alarm` | 21, 21 | 39, not run |
+| `no-round-time-rule` | Missed twice | Missed, not run |
+
+The sixth disabled `recent-leader`. A later change of the guard removed its known harm, so it does not count; neither sampler found one. The four that were found break a promise. **The only one that
+merely costs time was missed, and the guided sampler's median is no better than random sampling's.** These five are now in `benchmarks/weaknesses/` too.
+
 ## The full guard
 
 These searches took 0.5 core-hours in all, at 31 nodes. No promise failed in their 973 runs.
@@ -156,17 +172,3 @@ With the probes, 160 trials of `any-harm.toml` and 96 of `unequal-wan.toml` took
 The `good` model of `examples/learned-night/models.py` ran under `envelope-only` on 16 nodes. With a fifth of them crashed, one seed was
 `unharmed`. In 48 trials and 8 core-minutes, `--vary faults` found and confirmed a burst of 14 times the load for 4 s. The
 model's batch limit stays near 2,300, and the mean latency is 30 times the control's. `examples/advisors/simple.py` was no test, because its own scenario is already `harmed`.
-
-## Leader and peer advice on unequal nodes
-
-`examples/unequal-study.toml` has 31 unequal nodes on `wan`, for 120 s without faults. All 24 verdicts are `unharmed`. The table has the mean latency
-as a ratio to the control's, for the seeds 1 to 3. The geometric means of the p99 ratios are 1.00 to 1.01.
-
-| Advice | Reputation | Round-robin |
-|---|---|---|
-| Fast nodes as leaders | 1.06, 1.04, 0.85 | 1.09, 1.04, 0.79 |
-| Slow nodes as leaders | 1.02, 1.10, 0.93 | 1.04, 1.12, 0.93 |
-| Fast nodes as peers | 1.00, 1.00, 1.06 | 1.00, 1.00, 1.02 |
-| Slow nodes as peers | 1.00, 1.00, 1.07 | 1.00, 1.00, 0.90 |
-
-The seed matters more than the advice, and the schedule hardly at all. Neither pool considers a node's region. Three seeds show no gain or loss that repeats.

@@ -89,3 +89,8 @@ cores, and divides its models among them.
 
 Four local Ray hosts ran two experiments with a `BatchAdvisor` and 16 later trials each. One was killed during an advised run, and one during trials. Every
 trial started from a checkpoint, since the runner stores those, and digests, differences and bounds equalled those of a local campaign.
+
+## The estimate of trials
+
+The ratios of `campaign/estimates/replicates.py` were guessed from a few experiments. With them, the dry run of the [whole scripted night](where-the-time-goes.md#the-whole-night-after-shorter-and-fewer-trials)
+was 15% below its time and 12% below its disk space, so they were kept.

@@ -120,3 +120,39 @@ those that were is in [episodes.md](episodes.md): the nominated leaders are the 
 
 **The question:** forks are shorter and spread over idle cores, a noisy difference needs fewer of them, and the guard bounds a failing nominee. What share do
 trials have now, and is the tail gone? The development machine is shared, so one borrowed 32-core machine runs the night.
+
+At d051b19d it took **2,680 s: 537 experiments an hour**, with 22.9 core-hours, 30 GB of resident memory and 9.0 GB of results, in one run. The dry run
+had said 2,266 s and 7.9 GB. The limit is about 470 s, from [5 ms a round](round-budget.md#the-roofline) and 35% for trials, so the night took 5.7 times that.
+
+| Phase | Count | Half finished, s | 90% | Last | CPU-s | At 6d568bd6 |
+|---|---|---|---|---|---|---|
+| Controls | 100 | 1,631 | 2,556 | 2,624 | 6,447 | 6,072 |
+| Advised runs | 400 | 1,663 | 2,575 | 2,642 | 31,011 | 29,355 |
+| Later trials | 18,049 | not recorded | | | 28,416 | 48,081 |
+| Replicate runs | 218 | 2,094 | 2,412 | 2,660 | 9,450 | 12,699 |
+| Sampled replays | 20 | not recorded | | | 1,677 | 3,371 |
+| Verdicts | 400 | 1,733 | 2,578 | 2,676 | 1,517 | 1,100 |
+
+| Period | Computing | Waiting for the disk | Idle |
+|---|---|---|---|
+| Until 90% of the runs' CPU time, 2,450 s | 98.0% | 0.1% | 1.7% |
+| The tail, 230 s | 81.9% | 0.1% | 18.0% |
+
+The last verdicts needed replicate pairs, and had started late. Forks and replicates take 1.53 times the first pairs, against 2.45. **The first runs took 6% more than
+before, although paired runs had shown 7% less**; the two borrowed machines were not compared, and the protocol has changed too. What stands in the way is unchanged: an
+interpreted round, and the noise of two WAN scenarios, which have 53% of the fork pairs and 92% of the replicate pairs.
+
+| Scenario, 40 experiments each | `harmed` | `inconclusive` | Fork pairs | Replicate pairs |
+|---|---|---|---|---|
+| `byzantine-leaders` | 26 | 0 | 1,826 | 0 |
+| `fifth-crashed` | 11 | 0 | 1,175 | 4 |
+| `withheld-data` | 7 | 8 | 5,495 | 62 |
+| `region-outages` | 0 | 8 | 3,947 | 50 |
+| `silent-nodes` | 0 | 1 | 1,013 | 0 |
+| The other five | 0 | 0 | 4,339 | 6 |
+
+`faulty-leaders` has 15 of the 44 harms, `adaptive-adversary` and `command` 8 each, `good` 6, `slow` 3, and `python` and `stale` 2 each. They were not examined one by one.
+
+The run showed two bugs, which were fixed afterwards without a new night. The checker of `session-absent` took a snapshot's anchor for a block, and failed `envelope` in seven experiments
+after nodes had caught up; that these seven have that cause is inferred from their message and time. And pooling the findings raised an exception for a span's difference without trials, so
+the time omits the report and the explanations. The verdict's rule has become [stricter](sequential-trials.md#when-to-stop) since, which adds forks.
