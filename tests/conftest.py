@@ -10,7 +10,7 @@ from gact.core.views import ProtocolName
 os.environ.setdefault("POLARS_MAX_THREADS", "1")
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
-LONG_DIRECTORIES = ("verification", "tests", "verdict", "search", "explain", "explore", "campaign")
+LONG_DIRECTORIES = ("series", "verification", "tests", "verdict", "search", "explain", "explore")
 
 settings.register_profile("seeded", derandomize=True, deadline=None, database=None)
 settings.load_profile("seeded")

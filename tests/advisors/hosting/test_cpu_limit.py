@@ -59,7 +59,8 @@ def start_spinning_host(directory, process_count, timeout_s, has_sessions=False)
     source = SPINNING_COMMAND.format(
         process_count=process_count, timeout_s=timeout_s, has_sessions=has_sessions
     )
-    spec = create_spec(directory, **create_command(source, is_ready=False))
+    # One call spins for up to `timeout_s`, and a demoted advisor waits for an idle core.
+    spec = create_spec(directory, response_timeout_s=30, **create_command(source, is_ready=False))
     return start_advisor_host(spec, directory, is_recorded=not has_sessions)
 
 
