@@ -49,3 +49,38 @@ Memory peaked near 40 GB.
 model's replicas keep up with 192 cores, do two lost hosts change a digest, and what are the night's total CPU time and verdicts? Four Ray hosts on one
 machine gave equal digests, but cannot load the runner. 24 borrowed hosts of 8 cores and a runner answer this. Twelve of them then run 1,000 live nodes,
 whose copies of the log no single disk can take.
+
+**The whole night, at dfe52d0d, was stopped after 11 minutes with 45 verdicts.** Its results would have needed about 17 GB beside 3 GB of checkpoints, and the runner had 24 GB.
+Ray had also spilled 5 GB of the jobs' inputs there, because I had limited its object store to 2 GB, and it refuses new objects on a disk that is 95% full. The campaign estimated 26
+to 28 minutes in all, against the target of 15. The runner used up to half of its 8 cores. Two hosts were destroyed, and their 24 jobs were retried. Two of those runs were repeated on
+one machine, with equal digests.
+
+**A fifth of it, at 27a2ac06,** has one case of 150 nodes and one of 700 in each scenario. It had 80 cores for four minutes, and then 176.
+
+It was stopped after 16 minutes, with 61 of 80 verdicts and 12 GB on disk.
+
+| Measure | Value | Target |
+|---|---|---|
+| A control with its first forks, mean of 20 | 114 CPU-s | 70 |
+| An advised run, without its model, mean of 80 | 148 CPU-s | 130 |
+| The p99 of the two controls without faults | At most 2.1 s | 5 s |
+| `harmed`, `inconclusive` and `baseline_defect` among the 61 | 12, 4 and 0 | At most 5% `inconclusive` |
+| Pairs of forks, and replicate pairs, of the 61 | 5,002 and 48 | |
+
+The first runs of the whole night would take about 20 core-hours of the hour's 32. **Trials are what stands in the way:** the finished experiments had 82 pairs of forks each, against 44 in the scripted
+night, and the 19 open ones had up to 427 later forks so far. They include all of `forged-messages`. The finished verdicts are the easier ones, so their shares are no estimate for the night.
+
+It found a crash. A checkpoint of `forged-messages` had a `Forward` as a dictionary key, whose hash read its commands through an address that was not yet relocated. The trials of that
+control failed with SIGSEGV. With a hash that follows no address, the same checkpoint gave the digest of the run's own fork.
+
+## 1,000 live nodes with a rolling restart
+
+Eleven of those hosts ran 1,000 nodes for 110 s at 27a2ac06, with 2,500 commands/s of 512 B and the advisor `good`. A hundred nodes crashed for 3 s every 7 s. No host was saturated, the nodes used 42
+cores, every command was acknowledged, and no promise failed. Each row is one run; the simulator modelled 11 hosts of 8 cores.
+
+| Runtime | Mean latency, ms | p99 | Longest commit gap | View changes | Longest catch-up |
+|---|---|---|---|---|---|
+| Live | 1,302 | 3,881 | 2,888 | 3 | 30,313 |
+| Simulated | 1,231 | 5,440 | 5,511 | 8 | 9,130 |
+
+The mean is within 5%. **The p99 is 40% too high, against a target of 35%, and real catch-up takes three times as long.** Neither cause was examined.

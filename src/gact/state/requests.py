@@ -146,6 +146,14 @@ def describe_requests(requests: Sequence[Request]) -> RequestTable:
     return RequestTable(rows, np.fromiter(requests, object, len(requests)))
 
 
+def identify_first_request(requests: Sequence[Request]) -> tuple[int, ...]:
+    """Return its session and sequence, or nothing. Unlike indexing, this follows no address."""
+    if isinstance(requests, RequestTable):
+        columns = [request_row.SESSION, request_row.SEQUENCE]
+        return tuple(requests.rows[:1, columns].ravel().tolist())
+    return (requests[0].session, requests[0].sequence) if requests else ()
+
+
 def read_columns(row: list[int], owner: object) -> Commands:
     if type(owner) is Request:
         return owner.commands

@@ -13,11 +13,14 @@ from msgspec import Struct
 
 from gact.advisors.answers import AnswerWriter
 from gact.evidence.manifest import hash_evidence_files
+from gact.replication.messages.clients import Forward
 from gact.runtime.sim import spilling
 from gact.runtime.sim.experiment import create_simulation
 from gact.runtime.sim.kernel.machine import load_entry_point
 from gact.runtime.sim.serialization import dump_graph, load_graph
 from gact.spec.loading import build_experiment
+from gact.state.commands import Commands, Request
+from gact.state.requests import RequestTable, describe_requests
 from gact.trace.archive import ArchiveRecorder
 
 NODE_COUNT, START_US, END_US = 10, 9_100_000, 22_000_000
@@ -139,6 +142,19 @@ def test_shared_addresses_are_relocated_once():
     addresses = np.array([data.ctypes.data + 16, -5])
     first, second = copy_graph([AddressTable(addresses, data), AddressTable(addresses[:], data)])
     assert second.addresses.tolist() == [first.owners.ctypes.data + 16, -5]
+
+
+def test_forward_that_is_a_key_is_hashed_without_reading_its_commands(monkeypatch):
+    """Its addresses are still those of the old process then, so a read can crash."""
+    commands = Commands(b"\1\0", b"\1\0\0\0", b"k", b"v")
+    request = Request(3, 7, bytes(32), 1, commands, b"")
+    owners = np.fromiter([commands], object, 1)
+    forward = Forward(RequestTable(describe_requests([request]).rows, owners))
+    with monkeypatch.context() as patch:
+        patch.setattr("gact.state.requests.string_at", None)
+        [copy] = copy_graph({forward: None})
+    assert copy.requests[0].commands == commands
+    assert hash(copy) == hash(Forward((request,))) != hash(Forward(()))
 
 
 class Link(Struct, frozen=True):

@@ -8,6 +8,7 @@ from gact.core.config import NO_NODE
 from gact.replication.messages.blocks import AnyHeader, Certificates, QuorumCertificate
 from gact.replication.messages.encoding import WireStruct
 from gact.state.commands import Request
+from gact.state.requests import identify_first_request
 from gact.state.result_chains import ResultsProof
 
 MAX_DECODED_REQUEST_COUNT = 1 << 14
@@ -57,7 +58,9 @@ class Forward(WireStruct, frozen=True, tag=46):
     ends_upload: bool = False  # it is the last message in answer to a grant
 
     def __hash__(self) -> int:
-        return hash((len(self.requests), self.offered_bytes, self.requests[:1]))
+        """A checkpoint's keys are hashed before the addresses of their commands are relocated."""
+        requests = self.requests
+        return hash((len(requests), self.offered_bytes, identify_first_request(requests)))
 
 
 class ForwardGrant(WireStruct, frozen=True, tag=47):
