@@ -20,6 +20,9 @@ I expected a simulation to be too tangled to pickle. The objects were few, but f
 - **Addresses.** Request rows, read results and the load's cursors hold raw addresses. Each class now lists the arrays that have them. The pickler
   records where every buffer was, and the loader moves each address with its buffer. Scanning all integers for addresses would need no declarations,
   but without address randomization the heap starts among the values of `time_us`. The first test crashed on the mempool, which I had missed.
+  Relocating after the load was wrong: `pickle` hashes and compares dictionary keys while it loads, which crashed on a `Forward`. A hash without addresses
+  left `__eq__` on collisions and the hash of deferred bytes, which silently merged or misplaced keys. The buffers now precede the graph, and are relocated
+  before any other object exists. At 150 nodes, storing takes 46 to 65 ms instead of 43 to 56, and loading 21 to 67 instead of 39 to 55.
 - **Identity.** Registers, tables and routines are keys by identity, so module constants are stored by name. The first version
   missed those inside a constant's attributes, which hold the collectors' shares. A checkpoint between two votes or timeouts then lost them, so its
   forks differed or never ended. The tests had no such checkpoint; the first of some random scenarios on `wan` had. A test now covers every such key.

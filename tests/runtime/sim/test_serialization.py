@@ -10,6 +10,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 from msgspec import Struct
+from msgspec.structs import replace
 
 from gact.advisors.answers import AnswerWriter
 from gact.evidence.manifest import hash_evidence_files
@@ -19,8 +20,10 @@ from gact.runtime.sim.experiment import create_simulation
 from gact.runtime.sim.kernel.machine import load_entry_point
 from gact.runtime.sim.serialization import dump_graph, load_graph
 from gact.spec.loading import build_experiment
+from gact.state import request_row
 from gact.state.commands import Commands, Request
 from gact.state.requests import RequestTable, describe_requests
+from gact.state.value_sources import Reads, ValueChunks, ValueSource
 from gact.trace.archive import ArchiveRecorder
 
 NODE_COUNT, START_US, END_US = 10, 9_100_000, 22_000_000
@@ -144,17 +147,24 @@ def test_shared_addresses_are_relocated_once():
     assert second.addresses.tolist() == [first.owners.ctypes.data + 16, -5]
 
 
-def test_forward_that_is_a_key_is_hashed_without_reading_its_commands(monkeypatch):
-    """Its addresses are still those of the old process then, so a read can crash."""
-    commands = Commands(b"\1\0", b"\1\0\0\0", b"k", b"v")
+def test_keys_are_compared_and_hashed_through_relocated_addresses():
+    """The original memory is overwritten, as an address of another process would be invalid."""
+    memory = np.frombuffer(b"value", np.uint8).copy()
+    commands = Commands(b"\1\0", b"\5\0\0\0", b"k", b"value")
     request = Request(3, 7, bytes(32), 1, commands, b"")
-    owners = np.fromiter([commands], object, 1)
-    forward = Forward(RequestTable(describe_requests([request]).rows, owners))
-    with monkeypatch.context() as patch:
-        patch.setattr("gact.state.requests.string_at", None)
-        [copy] = copy_graph({forward: None})
-    assert copy.requests[0].commands == commands
-    assert hash(copy) == hash(Forward((request,))) != hash(Forward(()))
+    rows = describe_requests([request]).rows
+    rows[0, request_row.VALUES] = memory.ctypes.data
+    table = RequestTable(rows, np.fromiter([(commands, memory)], object, 1))
+    overwritten = replace(table[0], commands=replace(commands, values=bytes(5)))
+    source, lengths = ValueSource(ValueChunks(()), None), np.array([5], np.uint32)
+    reads = Reads(np.zeros(0, np.int64), lengths, np.array([memory.ctypes.data]), source)
+    keys = [Forward(table), Forward((overwritten,)), reads.defer_values(slice(1))]
+    assert hash(keys[0]) == hash(keys[1])
+    dump_graph(dict.fromkeys(keys), file := io.BytesIO(), lambda item: False)
+    memory[:] = 0
+    graph = load_graph(io.BytesIO(file.getvalue()))
+    assert len(graph.root) == 3 and b"value" in graph.root
+    assert next(iter(graph.root)).requests[0].commands == commands
 
 
 class Link(Struct, frozen=True):

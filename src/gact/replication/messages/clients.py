@@ -58,7 +58,7 @@ class Forward(WireStruct, frozen=True, tag=46):
     ends_upload: bool = False  # it is the last message in answer to a grant
 
     def __hash__(self) -> int:
-        """A checkpoint's keys are hashed before the addresses of their commands are relocated."""
+        """Hashing a request of a table would copy its commands."""
         requests = self.requests
         return hash((len(requests), self.offered_bytes, identify_first_request(requests)))
 

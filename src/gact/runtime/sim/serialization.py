@@ -4,9 +4,13 @@ Unlike plain `pickle`, it preserves what a simulation relies on: the identity of
 views of arrays, weak references, and memory addresses that arrays hold. A class that stores
 addresses defines `list_address_arrays`, which returns writable views of them. One that derives
 anything else from an address or an `id` defines `rebind_arrays`. See journal/checkpoints.md.
+
+The buffers precede the graph in the file, so addresses are valid before any other object exists.
+Loading a dictionary or a set calls `__hash__` and `__eq__`, which may dereference them.
 """
 
 import copyreg
+import io
 import pickle
 import sys
 import weakref
@@ -46,46 +50,64 @@ class RestoredGraph(NamedTuple):
 
 def dump_graph(root: object, file: IO[bytes], is_omitted: Callable[[object], bool]) -> None:
     """An instance that `is_omitted` is loaded as None."""
-    pickler = _GraphPickler(file, is_omitted)
+    pickler = _GraphPickler(graph := io.BytesIO(), is_omitted)
     pickler.dump(root)
-    buffers = list(pickler.buffers.values())
-    addresses = np.fromiter(map(_get_address, buffers), np.int64, len(buffers)).tobytes()
-    # These objects are in the memo, so only references to them follow.
-    pickler.dump((buffers, addresses, pickler.relocated, pickler.rebound))
+    pickler.dump(pickler.rebound)  # these objects are in the memo, so only references follow
+    buffers = pickler.buffers
+    addresses = np.fromiter(map(_get_address, buffers), np.int64, len(buffers))
+    _BufferPickler(file).dump((buffers, addresses, pickler.address_arrays))
+    file.write(graph.getbuffer())
 
 
 def load_graph(file: IO[bytes]) -> RestoredGraph:
     """`file` can execute any code, so the caller must have authenticated it."""
-    unpickler = _GraphUnpickler(file)
+    buffers, addresses, address_arrays = _GraphUnpickler(file, []).load()
+    _relocate_addresses(address_arrays, buffers, addresses)
+    unpickler = _GraphUnpickler(file, buffers)
     root = unpickler.load()
-    buffers, addresses, relocated, rebound = unpickler.load()
-    arrays = [array for item in relocated for array in item.list_address_arrays()]
-    _relocate_addresses(arrays, buffers, np.frombuffer(addresses, np.int64))
-    for item in rebound:
+    for item in unpickler.load():
         item.rebind_arrays()
     return RestoredGraph(root, buffers)
 
 
-class _GraphPickler(cloudpickle.Pickler):  # type: ignore[misc]
-    def __init__(self, file: IO[bytes], is_omitted: Callable[[object], bool]) -> None:
+class _BufferPickler(cloudpickle.Pickler):  # type: ignore[misc]
+    def __init__(self, file: IO[bytes]) -> None:
         super().__init__(file, pickle.HIGHEST_PROTOCOL)
-        self.buffers: dict[int, _Buffer] = {}  # by `id`
-        self.relocated: list[object] = []
-        self.rebound: list[object] = []
-        self._is_omitted = is_omitted
-        self._link_ids: set[int] = set()
         self._constant_paths = _index_constants(len(sys.modules))
 
     def persistent_id(self, item: object) -> object:
-        """Only this method is also called for `bytes`."""
-        if type(item) is bytes or type(item) is bytearray:
-            self.buffers[id(item)] = item
         return self._constant_paths.get(id(item))
 
     def reducer_override(self, item: Any) -> Any:
+        if type(item) is np.ndarray:
+            return NotImplemented if item.dtype.hasobject else _reduce_array(item)
+        return super().reducer_override(item)
+
+
+class _GraphPickler(_BufferPickler):
+    """It writes only the index of each buffer."""
+
+    def __init__(self, file: IO[bytes], is_omitted: Callable[[object], bool]) -> None:
+        super().__init__(file)
+        self.buffers: list[_Buffer] = []
+        self.address_arrays: list[IntArray] = []
+        self.rebound: list[object] = []
+        self._buffer_indexes: dict[int, int] = {}  # by `id`
+        self._is_omitted = is_omitted
+        self._link_ids: set[int] = set()
+
+    def persistent_id(self, item: Any) -> object:
         item_type = type(item)
-        if item_type is np.ndarray:
-            return NotImplemented if item.dtype.hasobject else self._reduce_array(item)
+        is_array = item_type is np.ndarray and item.base is None and not item.dtype.hasobject
+        if not (is_array or item_type is bytes or item_type is bytearray):
+            return self._constant_paths.get(id(item))
+        index = self._buffer_indexes.setdefault(id(item), len(self.buffers))
+        if index == len(self.buffers):
+            self.buffers.append(item)
+        return index
+
+    def reducer_override(self, item: Any) -> Any:
+        item_type = type(item)
         if self._is_omitted(item):
             return type(None), ()
         if item_type is count:  # Python 3.14 cannot pickle it
@@ -101,7 +123,7 @@ class _GraphPickler(cloudpickle.Pickler):  # type: ignore[misc]
         if hasattr(item_type, "rebind_arrays"):
             self.rebound.append(item)
         if has_addresses := hasattr(item_type, "list_address_arrays"):
-            self.relocated.append(item)
+            self.address_arrays += item.list_address_arrays()
         if isinstance(item, DeferredBytes) or (has_addresses and not isinstance(item, Struct)):
             # Their own `__reduce__` would copy all the bytes that they refer to.
             return copyreg.__newobj__, (item_type,), item.__getstate__()  # type: ignore[attr-defined]
@@ -121,26 +143,32 @@ class _GraphPickler(cloudpickle.Pickler):  # type: ignore[misc]
             links.append(item := link)
         return links[::-1]
 
-    def _reduce_array(self, array: Any) -> Any:
-        owner = array
-        while (base := _get_base(owner)) is not None:
-            owner = base
-        address, is_writable = _get_address(array), array.flags.writeable
-        if owner is not array:
-            view = array.shape, array.dtype, owner, address - _get_address(owner), array.strides
-            return _create_view, (view, is_writable)
-        self.buffers[id(array)] = array
-        memory: Any = np.ndarray(array.nbytes, np.uint8, array) if array.size else b""
-        layout = array.shape, array.dtype, array.strides, address % _CACHE_LINE_BYTES
-        return _create_array, (pickle.PickleBuffer(memory), *layout, is_writable)
-
 
 class _GraphUnpickler(pickle.Unpickler):
-    def persistent_load(self, reference: _ConstantPath) -> object:
+    def __init__(self, file: IO[bytes], buffers: list[_Buffer]) -> None:
+        super().__init__(file)
+        self._buffers = buffers
+
+    def persistent_load(self, reference: int | _ConstantPath) -> object:
+        if isinstance(reference, int):
+            return self._buffers[reference]
         item = getattr(import_module(reference[0]), reference[1])
         for key in reference[2:]:
             item = _tabulate_children(item)[key]
         return item
+
+
+def _reduce_array(array: Any) -> Any:
+    owner = array
+    while (base := _get_base(owner)) is not None:
+        owner = base
+    address, is_writable = _get_address(array), array.flags.writeable
+    if owner is not array:
+        view = array.shape, array.dtype, owner, address - _get_address(owner), array.strides
+        return _create_view, (view, is_writable)
+    memory: Any = np.ndarray(array.nbytes, np.uint8, array) if array.size else b""
+    layout = array.shape, array.dtype, array.strides, address % _CACHE_LINE_BYTES
+    return _create_array, (pickle.PickleBuffer(memory), *layout, is_writable)
 
 
 def _get_base(item: object) -> Any:
