@@ -2,6 +2,7 @@ import json
 from contextlib import closing
 from random import Random
 
+import msgspec
 import pytest
 import zstandard
 from blake3 import blake3
@@ -31,19 +32,34 @@ def test_version_1_still_opens(tmp_path):
     assert list(read_answers(tmp_path)) == [Answer(400_000, 1, 700, [b"{}"])]
 
 
-@pytest.mark.parametrize("version", [2, 3, 4])
-def test_version_with_json_lines_still_opens(tmp_path, version):
-    (tmp_path / "advisor").mkdir()
-    header = b'{"format_version":%d}\n' % version
-    frame = zstandard.compress(header + b'[400000,1,700,["e30=","e30="],5]\n')
+def write_json_log(run_directory, version, *records):
+    (run_directory / "advisor").mkdir()
+    frame = zstandard.compress(b"\n".join([b'{"format_version":%d}' % version, *records, b""]))
     trailer = b"\x50\x2a\x4d\x18\x20\0\0\0" + blake3(frame).digest()
-    (tmp_path / "advisor" / "answers.jsonl.zst").write_bytes(frame + trailer)
-    assert list(read_answers(tmp_path)) == [Answer(400_000, 1, 700, [b"{}", b"{}"], 5)]
+    (run_directory / "advisor" / "answers.jsonl.zst").write_bytes(frame + trailer)
+
+
+@pytest.mark.parametrize("version", [2, 3, 4])
+def test_version_with_json_lines_keeps_its_count_of_lines(tmp_path, version):
+    write_json_log(tmp_path, version, b'[400000,1,700,["YQ==",["e30=",2]],5]')
+    assert list(read_answers(tmp_path)) == [Answer(400_000, 1, 700, [b"a", *[b"{}"] * 7])]
+
+
+def test_line_between_answers_of_version_4_is_late_for_the_first_call_of_its_round(
+    tmp_path, monkeypatch
+):
+    calls = [(0, 1), (10, 2), (20, 2), (30, 3), (40, 4)]
+    rows = [{"time_us": time_us, "round": number} for time_us, number in calls]
+    monkeypatch.setattr("gact.advisors.upgrades.read_observations", lambda directory: rows)
+    lines = [*(b'{"observed_round":%d}' % number for number in (2, 4, 9)), b"malformed"]
+    record = msgspec.json.encode([30, 3, 700, [*lines, lines[0]], 0, False, [0, 1, 2, 3]])
+    write_json_log(tmp_path, 4, record)
+    assert [answer.late_call_ids for answer in read_answers(tmp_path)] == [{0: 1}]
 
 
 def test_repeated_lines_are_read_back_in_order(tmp_path):
     (tmp_path / "advisor").mkdir()
-    answers = [Answer(count, 1, 2, [b"a"] * count + [b"b", b"a"], 3) for count in range(40)]
+    answers = [Answer(count, 1, 2, [b"a"] * count + [b"b", b"a"], True) for count in range(40)]
     with closing(AnswerWriter(tmp_path)) as writer:
         for answer in answers:
             writer.append_answer(answer)

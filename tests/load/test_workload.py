@@ -5,7 +5,8 @@ from msgspec import convert
 from gact.crypto.hashing import hash_fields
 from gact.evidence.clients import ClientEvidence
 from gact.load import sampling
-from gact.load.workload import Workload, build_recorded_workload
+from gact.load.upgrades import build_recorded_workload
+from gact.load.workload import Workload
 from gact.spec.experiment import ExperimentSpec, build_cluster_config, build_control_spec
 from gact.state import request_row
 from gact.state.columns import read_commands
@@ -18,14 +19,18 @@ def build_spec(load, **keys):
     return convert({"duration_s": 10, "load": load, **keys}, ExperimentSpec)
 
 
+def build_workload(spec, **flags):
+    return build_recorded_workload(spec, ClientEvidence([], True, **flags))
+
+
 def list_schedules(spec, **flags):
-    workload = Workload(spec, **flags)
+    workload = build_workload(spec, **flags)
     sessions = range(spec.load.session_count)
     return [schedule for session in sessions for schedule in workload.iterate_schedules(session)]
 
 
 def list_chunks(spec, **flags):
-    chunks = map(Workload(spec, **flags).build_chunk, list_schedules(spec, **flags))
+    chunks = map(build_workload(spec, **flags).build_chunk, list_schedules(spec, **flags))
     return [list(map(chunk.get_commands, range(len(chunk.rows)))) for chunk in chunks]
 
 
@@ -112,7 +117,7 @@ def test_uniform_arrivals_of_many_sessions_offer_the_rate_in_each_second(exponen
 def test_stored_uniform_load_without_phases_is_rebuilt_as_it_ran():
     load = {"arrivals": "uniform", "rate_per_s": 100, "session_count": 4096}
     spec = build_spec(load | {"client_zipf_exponent": 0}, duration_s=30)
-    workload = build_recorded_workload(spec, ClientEvidence([], True, has_session_phases=False))
+    workload = build_workload(spec, has_session_phases=False, has_long_chunks=False)
     schedules = (item for session in range(4096) for item in workload.iterate_schedules(session))
     assert sum(item.bounds[-1] for item in schedules) == 4096
     assert workload != Workload(spec)

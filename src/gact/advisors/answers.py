@@ -5,15 +5,12 @@ The frames hold a header line, and MessagePack records, each after its length. A
 consecutive lines once, with their count, and a long line in the compact form that the nodes got.
 The numbers of a long line are stored apart, as differences from those of an earlier one.
 An answer beyond the limits of `LineBudget` is stored as consecutive parts.
-
-Before version 5 the records are JSON lines. Version 1 has no digest, so it must end with its one
-frame.
 """
 
 import io
 import struct
 from collections.abc import Iterable, Iterator
-from itertools import groupby
+from itertools import groupby, starmap
 from pathlib import Path
 
 import msgspec
@@ -21,14 +18,13 @@ import zstandard
 from blake3 import blake3
 
 from gact.advisors.number_deltas import DeltaCoder
+from gact.advisors.upgrades import is_json_log, is_one_frame, upgrade_answers
 from gact.errors import InputError, VersionError
 from gact.evidence.advisor_status import ADVISOR_DIRECTORY
 from gact.evidence.layout import ADVISED_DIRECTORY
 
 ANSWERS_FILE = "answers.jsonl.zst"
 _HEADER = b'{"format_version":5}\n'
-_EARLIER_HEADERS = [b'{"format_version":%d}\n' % version for version in (2, 3, 4)]
-_VERSION_1_HEADER = b'{"format_version":1}\n'
 _TRAILER_PREFIX = struct.pack("<II", 0x184D2A50, blake3.digest_size)
 _TRAILER_BYTES = len(_TRAILER_PREFIX) + blake3.digest_size
 _BATCH_LINE_COUNT = 128
@@ -42,9 +38,7 @@ class Answer(msgspec.Struct, array_like=True):
     round: int
     latency_us: int
     lines: list[bytes]
-    discarded_count: int = 0  # before version 4: further lines, beyond the limit per call
     is_partial: bool = False  # the next `Answer` continues it
-    outside_indexes: list[int] = []  # in version 4: of the `lines` written between two answers
     late_call_ids: dict[int, int] = {}  # by index in `lines`, the earlier call that it answers
 
 
@@ -53,9 +47,7 @@ class _StoredAnswer(msgspec.Struct, array_like=True):
     round: int
     latency_us: int
     lines: list[bytes | tuple[bytes, int]]
-    discarded_count: int = 0
     is_partial: bool = False
-    outside_indexes: list[int] = []
     late_call_ids: dict[int, int] = {}
     deltas: dict[int, bytes] = {}  # by index in `lines`, which then has the line's template
 
@@ -77,9 +69,7 @@ def _encode_answer(answer: Answer, coder: DeltaCoder) -> bytes:
             answer.round,
             answer.latency_us,
             lines,
-            answer.discarded_count,
             answer.is_partial,
-            answer.outside_indexes,
             answer.late_call_ids,
             deltas,
         )
@@ -87,9 +77,7 @@ def _encode_answer(answer: Answer, coder: DeltaCoder) -> bytes:
     return len(record).to_bytes(_LENGTH_BYTES, "little") + record
 
 
-def _read_records(stream: io.BufferedReader, header: bytes) -> Iterator[_StoredAnswer]:
-    if header != _HEADER:
-        yield from (msgspec.json.decode(line, type=_StoredAnswer) for line in stream)
+def _read_records(stream: io.BufferedReader) -> Iterator[_StoredAnswer]:
     while length := stream.read(_LENGTH_BYTES):
         record = stream.read(int.from_bytes(length, "little"))
         yield msgspec.msgpack.decode(record, type=_StoredAnswer)
@@ -107,9 +95,7 @@ def _expand_answer(stored: _StoredAnswer, coder: DeltaCoder) -> Answer:
         stored.round,
         stored.latency_us,
         lines,
-        stored.discarded_count,
         stored.is_partial,
-        stored.outside_indexes,
         stored.late_call_ids,
     )
 
@@ -167,16 +153,19 @@ def read_answers(run_directory: Path) -> Iterator[Answer]:
         content = path.read_bytes()
         frame, trailer = content[:-_TRAILER_BYTES], content[-_TRAILER_BYTES:]
         has_digest = trailer == _TRAILER_PREFIX + blake3(frame).digest()
-        if not has_digest and (trailer.startswith(_TRAILER_PREFIX) or not _is_one_frame(content)):
+        if not has_digest and (trailer.startswith(_TRAILER_PREFIX) or not is_one_frame(content)):
             raise ValueError("the file is truncated or does not match its checksum")
         with io.BufferedReader(zstandard.open(io.BytesIO(content), "rb")) as stream:
             header = stream.readline()
-            if has_digest and header not in (_HEADER, *_EARLIER_HEADERS):
+            if has_digest and header == _HEADER:
+                coder = DeltaCoder()
+                yield from (_expand_answer(item, coder) for item in _read_records(stream))
+            elif is_json_log(header, has_digest):
+                yield from starmap(Answer, upgrade_answers(stream, run_directory))
+            elif has_digest:
                 raise VersionError(f"{path}: the header is {header[:40]!r}; expected {_HEADER!r}")
-            if not has_digest and header != _VERSION_1_HEADER:
+            else:
                 raise ValueError("the checksum is missing")
-            coder = DeltaCoder()
-            yield from (_expand_answer(item, coder) for item in _read_records(stream, header))
     except (OSError, ValueError, zstandard.ZstdError) as error:
         raise InputError(f"{path}: cannot read the recorded hints: {error}") from error
 
@@ -187,7 +176,6 @@ def merge_parts(parts: Iterable[Answer]) -> list[Answer]:
     for part in parts:
         if answers and answers[-1].is_partial:
             offset = len(answers[-1].lines)
-            answers[-1].outside_indexes += [offset + index for index in part.outside_indexes]
             for index, call_id in part.late_call_ids.items():
                 answers[-1].late_call_ids[offset + index] = call_id
             answers[-1].lines += part.lines
@@ -195,11 +183,3 @@ def merge_parts(parts: Iterable[Answer]) -> list[Answer]:
         else:
             answers.append(part)
     return answers
-
-
-def _is_one_frame(content: bytes) -> bool:
-    decompressor = zstandard.ZstdDecompressor().decompressobj()
-    stream = io.BytesIO(content)
-    while not decompressor.eof and (chunk := stream.read(1024)):
-        decompressor.decompress(chunk)
-    return decompressor.eof and not decompressor.unused_data and not stream.read(1)

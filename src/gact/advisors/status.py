@@ -59,11 +59,6 @@ class StatusTracker:
                 f"{repr(received.raw[:80])[1:]}: {received.reason!r}"
             )
 
-    def count_discarded(self, line_count: int) -> None:
-        """Count lines that were neither decoded nor forwarded."""
-        self.status.hint_count += line_count
-        self.status.undelivered_count += line_count
-
     def count_latency(self, latency_us: int) -> None:
         self._latency_counts[round(latency_us / 1000)] += 1
 

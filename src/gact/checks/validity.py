@@ -16,7 +16,7 @@ from gact.core.config import MAX_BLOCK_RESULT_BYTES, MAX_RESULT_BYTES
 from gact.crypto.hashing import DIGEST_BYTES, ZERO_DIGEST
 from gact.evidence.clients import ClientEvidence, SessionEvidence, read_client_evidence
 from gact.evidence.entries import CommittedBlock
-from gact.load.workload import CommandChunk, Workload, build_recorded_workload, list_schedules
+from gact.load.workload import CommandChunk, Workload, list_schedules
 from gact.spec.experiment import ExperimentSpec
 from gact.spec.load import LoadSpec
 from gact.state import request_row
@@ -117,12 +117,12 @@ class _Replica:
         # For each executed span, the count, the size and the digest of its results.
         columns = np.zeros((3, len(log.spans)), np.int64)
         self.result_counts, self.result_sizes_bytes, self.result_digests = columns
-        workload, self._log = build_recorded_workload(spec, evidence), log
+        workload, self._log = Workload(spec), log
         self._sent = [_SentRequests(workload, *item) for item in enumerate(evidence.sessions)]
         self._content = create_content_scheme(evidence.content_hash)
         self._tails = view_heads(pack_heads([SessionHead()] * len(self._sent))).copy()
         self._model = _create_model(spec.load)
-        self._pooled_workload = workload if evidence.has_value_pool else None  # owns the values
+        self._workload = workload  # owns the values, which the model does not copy
 
     def execute_spans(self, start: int, end: int) -> int:
         """Return the end of the spans from `start` that equal what the clients sent."""
@@ -139,9 +139,7 @@ class _Replica:
         is_sent = starts + counts <= rows[:, request_row.SESSION].searchsorted(sessions, "right")
         spans = np.column_stack((starts, counts))[: _count_leading(is_sent)]
         spans = spans[: self._count_equal_spans(start, requests, spans)]
-        for sizes, *columns in self._model.execute_spans(
-            requests, spans, not self._pooled_workload
-        ):
+        for sizes, *columns in self._model.execute_spans(requests, spans, copies_values=False):
             own = slice(start, start := start + len(sizes))
             self.result_counts[own], self.result_sizes_bytes[own] = sizes.T
             self.result_digests[own] = self._content.hash_reads(sizes, *columns)

@@ -45,7 +45,7 @@ class _Frame(Struct, frozen=True):
     signed_counts: list[int] | None  # by session, in the last frame only
     stamps: bytes = b""
     content_hash: ContentHash = "blake3"  # of the requests in the log, and of the results here
-    has_value_pool: bool = False  # see `Workload`
+    has_value_pool: bool = False  # see `load/upgrades.py`
     has_session_phases: bool = False
     has_long_chunks: bool = False
 

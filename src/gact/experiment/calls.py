@@ -23,11 +23,13 @@ from gact.evidence.clients import read_client_evidence
 from gact.evidence.documents import read_document
 from gact.evidence.manifest import Manifest
 from gact.experiment.reward import compute_default_reward
+from gact.experiment.upgrades import rebuild_observations
 from gact.guard.array_hints import read_array_hint
 from gact.guard.hint_compaction import compact_hint
 from gact.guard.hints import TRACED_PREFIX_BYTES, decode_hint, split_original
 from gact.load.outcomes import read_request_outcomes
-from gact.load.workload import build_recorded_workload, list_schedules
+from gact.load.upgrades import build_recorded_workload
+from gact.load.workload import list_schedules
 from gact.spec.experiment import ExperimentSpec
 from gact.transport.client_status import ClientStatus
 
@@ -78,10 +80,8 @@ def tabulate_calls(run_directory: Path, manifest: Manifest) -> pl.DataFrame:
         if manifest.runtime != "sim":
             answers = _align_answers(answers, observations)
     else:
-        observations = _rebuild_observations(run_directory, manifest, answers)
-    if (
-        manifest.runtime == "sim"
-    ):  # its logs continue with empty answers after the advisor's failure
+        observations = rebuild_observations(run_directory, manifest, answers, _OBSERVATION_SCHEMA)
+    if manifest.runtime == "sim":  # its logs continue with empty answers after the advisor fails
         status = read_document(run_directory / ADVISOR_DIRECTORY / STATUS_FILE, AdvisorStatus)
         del answers[status.call_count :], observations[status.call_count :]
     _move_late_hints(answers)
@@ -109,28 +109,22 @@ def _align_answers(answers: list[Answer], observations: list[Row]) -> list[Answe
             target = by_call[call] = answer
         else:
             target.lines += answer.lines
-            target.discarded_count += answer.discarded_count
     return [by_call[call] for call in calls]
 
 
 def _move_late_hints(answers: list[Answer]) -> None:
-    """Move each late hint to its own call. Earlier logs only imply the first call of its round.
+    """Move each late hint to its own call.
 
     The log has it at the time of its delivery, which a replay needs.
     """
-    first_answers: dict[int, Answer] = {}
     for answer in answers:
-        first_answers.setdefault(answer.round, answer)
-        outside_indexes = set(answer.outside_indexes)
-        if not (outside_indexes or answer.late_call_ids):
+        if not answer.late_call_ids:
             continue
         lines, answer.lines = answer.lines, []
         ready_us, answer.latency_us = answer.time_us + answer.latency_us, 0
         for index, line in enumerate(lines):
-            hint = decode_hint(line).hint if index in outside_indexes else None
-            target = answer if hint is None else first_answers.get(hint.observed_round, answer)
-            if index in answer.late_call_ids:
-                target = answers[answer.late_call_ids[index]]
+            call_id = answer.late_call_ids.get(index)
+            target = answer if call_id is None else answers[call_id]
             if not target.lines:
                 target.latency_us = ready_us - target.time_us
             target.lines.append(line)
@@ -158,29 +152,6 @@ def _tabulate_observations(rows: list[Row]) -> pl.DataFrame:
     )
 
 
-def _rebuild_observations(
-    run_directory: Path, manifest: Manifest, answers: list[Answer]
-) -> list[Row]:
-    """Approximate each observation by the commonest evaluation of its round entry or timeout."""
-    groups: dict[tuple[int, bool], EvaluationGroup] = {}
-    for group in iterate_evaluation_groups(run_directory, manifest):
-        key = group.observation.round, group.observation.trigger == "timeout"
-        groups[key] = max(groups.get(key, group), group, key=lambda item: len(item.nodes))
-    rows = []
-    for answer in answers:
-        row: Row = {"node_count": manifest.spec.cluster.node_count}
-        keys = groups.keys() & {(answer.round, False), (answer.round, True)}
-        if keys:
-            group = min(
-                map(groups.__getitem__, keys), key=lambda item: abs(item.time_us - answer.time_us)
-            )
-            values = asdict(group.observation) | asdict(group.outcome)
-            row |= {name: values[name] for name in values.keys() & _OBSERVATION_SCHEMA}
-            row["previous_round_us"] = group.previous_round_us
-        rows.append(row | {"time_us": answer.time_us, "round": answer.round})
-    return rows
-
-
 def _decode_last_hint(line: bytes, spec: ExperimentSpec) -> Hint | None:
     """Of a hint with arrays, return that of its last node."""
     if (hint := decode_hint(line).hint) is None and (array_hint := read_array_hint(line, spec)):
@@ -193,7 +164,7 @@ def _describe_answer(answer: Answer, spec: ExperimentSpec) -> Row:
     hint = next(filter(None, (_decode_last_hint(line, spec) for line in lines[::-1])), Hint(0))
     return {
         "hints": [line.decode(errors="backslashreplace") for line in lines],
-        "hint_count": len(answer.lines) + answer.discarded_count,
+        "hint_count": len(answer.lines),
         "answer_latency_us": answer.latency_us,
         **{f"hint_{name}": value for name, value in asdict(hint).items()},
     }

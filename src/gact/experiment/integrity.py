@@ -5,7 +5,6 @@ from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 
-from gact.checks.results import RunMetrics
 from gact.errors import EvidenceError, GactError
 from gact.evidence.forks import list_trial_directories
 from gact.evidence.integrity import compute_run_digest, list_pruned_files, list_run_mismatches
@@ -18,8 +17,8 @@ from gact.evidence.layout import (
     TRIALS_DIRECTORY,
     VERDICT_FILE,
 )
-from gact.evidence.manifest import Manifest, read_manifest
-from gact.load.outcomes import read_request_outcomes
+from gact.evidence.manifest import read_manifest
+from gact.experiment.upgrades import list_count_mismatches
 from gact.verdict.results import Verdict
 
 _EXCHANGE_MESSAGE = f"{VERDICT_FILE} was computed from another run"
@@ -101,7 +100,7 @@ def _list_arm_mismatches(
     else:
         is_same_run = name != ADVISED_DIRECTORY or manifest.trace.digest == stored.trace_digest
     if is_same_run and manifest.file_digests is None:
-        return _list_count_mismatches(run_directory, manifest, getattr(stored, name, None))
+        return list_count_mismatches(run_directory, manifest, getattr(stored, name, None))
     return [] if is_same_run else [f"{run_directory}: {_EXCHANGE_MESSAGE}"]
 
 
@@ -120,21 +119,3 @@ def _iterate_trial_mismatches(
                     yield from mismatches
                 elif read_manifest(directory).trace.digest != digest:
                     yield f"{directory}: {_EXCHANGE_MESSAGE}"
-
-
-def _list_count_mismatches(
-    run_directory: Path, manifest: Manifest, stored: RunMetrics | None
-) -> list[str]:
-    """Detect changed client records of a run whose manifest has no digest of them."""
-    if stored is None:
-        return []
-    outcomes = read_request_outcomes(run_directory, manifest.spec)
-    counts = {
-        "offered_count": outcomes.command_count.sum(),
-        "acknowledged_count": outcomes.command_count[outcomes.acknowledged_us >= 0].sum(),
-    }
-    return [
-        f"{run_directory}: {name} is {count}, but {VERDICT_FILE} has {getattr(stored, name)}"
-        for name, count in counts.items()
-        if count != getattr(stored, name)
-    ]

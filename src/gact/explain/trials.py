@@ -171,8 +171,6 @@ class TrialRunner:
             answer = advisor(observation)
             if hint_filter is not None:
                 answer.lines = hint_filter.filter_lines(observation.time_us, answer.lines)
-                if self.omits_hints and not answer.lines:
-                    answer.discarded_count = 0
             return answer
 
         return _Checkpoint(source.run.fork(directory, compute_masked_answer), advisor)

@@ -8,7 +8,8 @@ import numpy as np
 
 from gact.evidence.clients import read_client_evidence
 from gact.load.arrivals import RequestSchedule
-from gact.load.workload import CommandChunk, build_recorded_workload
+from gact.load.upgrades import build_recorded_workload
+from gact.load.workload import CommandChunk
 from gact.spec.experiment import ExperimentSpec
 from gact.state.commands import Commands
 

@@ -11,7 +11,8 @@ from msgspec.structs import astuple
 from gact.arrays import IntArray
 from gact.evidence.clients import SessionEvidence, read_client_evidence
 from gact.load.arrivals import RequestSchedule
-from gact.load.workload import Workload, build_recorded_workload, list_schedules
+from gact.load.upgrades import build_recorded_workload
+from gact.load.workload import Workload, list_schedules
 from gact.spec.experiment import ExperimentSpec
 
 

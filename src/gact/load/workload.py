@@ -11,9 +11,9 @@ from math import ceil, sqrt
 import numpy as np
 from msgspec import Struct
 from msgspec.structs import force_setattr
+from numpy.typing import NDArray
 
 from gact.arrays import IntArray
-from gact.evidence.clients import ClientEvidence
 from gact.load import sampling
 from gact.load.arrivals import RateProfile, RequestSchedule
 from gact.load.compiled import kernels
@@ -22,7 +22,7 @@ from gact.load.sampling import MEAN_GAP
 from gact.spec.experiment import ExperimentSpec, build_cluster_config
 from gact.spec.load import KEY_BYTES
 from gact.state import request_row
-from gact.state.commands import COMMAND_OVERHEAD_BYTES, NO_VALUE, REQUEST_OVERHEAD_BYTES, Commands
+from gact.state.commands import COMMAND_OVERHEAD_BYTES, REQUEST_OVERHEAD_BYTES, Commands
 from gact.state.requests import read_columns, view_addresses
 
 _KEY_LENGTH = KEY_BYTES.to_bytes(2, "little")
@@ -55,24 +55,12 @@ class CommandChunk(Struct, frozen=True, eq=False):
 class Workload:
     """Specifications that offer the same load, such as a run's and its control's, compare equal."""
 
-    def __init__(
-        self,
-        spec: ExperimentSpec,
-        has_value_pool: bool = True,
-        has_session_phases: bool = True,
-        has_long_chunks: bool = True,
-    ) -> None:
-        """The flags are False in stored earlier runs.
-
-        Without a pool, each chunk has its own stream of values. Without phases, each session's
-        uniform arrivals start after half a gap. Without long chunks, values count in their size.
-        """
+    def __init__(self, spec: ExperimentSpec) -> None:
         load, config = spec.load, build_cluster_config(spec)
         regions = spec.network.resolve_settings().regions
         self.population = build_population(load, regions)
         self._seed = spec.seed
-        self._has_value_pool = has_value_pool
-        self._phase_step = _PHASE_STEP * (has_session_phases and load.arrivals == "uniform")
+        self._phase_step = _PHASE_STEP * (load.arrivals == "uniform")
         self._load = load
         self._profile = RateProfile(load, spec.duration_s)
         sizes = load.list_command_sizes()
@@ -84,15 +72,14 @@ class Workload:
         largest_bytes = max(size.size_bytes for size in sizes) + COMMAND_OVERHEAD_BYTES
         fitting_count = (config.max_run_bytes - REQUEST_OVERHEAD_BYTES) // largest_bytes
         chunk_bytes = min(_MAX_CHUNK_BYTES, _MAX_TOTAL_CHUNK_BYTES // load.session_count)
-        count = self._chunk_command_limit = 1 + int(chunk_bytes / load.compute_mean_size_bytes())
+        count = self._full_command_count = 1 + int(chunk_bytes / load.compute_mean_size_bytes())
         self._request_command_limit = max(
             1, min(config.max_run_command_count, fitting_count, count)
         )
-        if has_long_chunks:
-            self._chunk_command_limit = max(count, chunk_bytes // _POOLED_COMMAND_BYTES)
+        self._chunk_command_limit = max(count, chunk_bytes // _POOLED_COMMAND_BYTES)
         self._key_lengths = _KEY_LENGTH * self._request_command_limit
         derived = self._request_command_limit, self._chunk_command_limit, self._phase_step
-        self._inputs = (spec.seed, spec.duration_s, load, regions, *derived)
+        self._inputs: tuple[object, ...] = (spec.seed, spec.duration_s, load, regions, *derived)
 
     def __eq__(self, other: object) -> bool:
         return isinstance(other, Workload) and self._inputs == other._inputs
@@ -150,13 +137,7 @@ class Workload:
             ("sizes", *labels), self._value_lengths, self._size_limits, count
         )
         kernels.select_gets(words, load.read_fraction, value_lengths, count)
-        if self._has_value_pool:
-            offset, period = int.from_bytes(words[:4], "little"), _POOL_PERIOD_BYTES
-            values = self._value_pool
-        else:
-            size_bytes = int(value_lengths[value_lengths != NO_VALUE].sum())
-            values = sampling.open_stream(("values", *labels)).digest(size_bytes)
-            offset, period = 0, size_bytes + 1
+        values, offset, period = self._draw_values(labels, words, value_lengths)
         rows = np.zeros((len(bounds) - 1, request_row.WIDTH), np.int64)
         times_us = schedule.scheduled_us, schedule.due_us
         columns = self._key_lengths, value_lengths, key_ids, values
@@ -164,6 +145,12 @@ class Workload:
             *(schedule.session, bounds, len(rows), *times_us, *columns, offset, period, rows)
         )
         return CommandChunk(rows, address, columns)
+
+    def _draw_values(
+        self, labels: tuple[int, ...], words: bytes, value_lengths: NDArray[np.uint32]
+    ) -> tuple[bytes, int, int]:
+        """Return periodic bytes, the offset of a chunk's first value in them, and their period."""
+        return self._value_pool, int.from_bytes(words[:4], "little"), _POOL_PERIOD_BYTES
 
     @cached_property
     def _value_pool(self) -> bytes:
@@ -190,11 +177,6 @@ class _ScheduleCursor(Iterator[RequestSchedule]):
         if (schedule := self._workload.draw_schedule(self)) is None:
             raise StopIteration
         return schedule
-
-
-def build_recorded_workload(spec: ExperimentSpec, evidence: ClientEvidence) -> Workload:
-    flags = evidence.has_value_pool, evidence.has_session_phases, evidence.has_long_chunks
-    return Workload(spec, *flags)
 
 
 @lru_cache(1)  # a verdict reads the same schedules twice for each arm

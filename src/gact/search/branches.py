@@ -96,12 +96,12 @@ def _run_group(
 ) -> Iterator[tuple[list[str], Path]]:
     """Yield the advisors with equal answers, and their run, which is deleted afterwards."""
     while observation := run.simulation.run_until_call():
-        groups: dict[tuple[tuple[bytes, ...], int, int], dict[str, AnswerFunction | None]]
+        groups: dict[tuple[tuple[bytes, ...], int], dict[str, AnswerFunction | None]]
         groups = defaultdict(dict)
         for digest, function in functions.items():
             if function is not None:
                 answer = function(observation)
-                key = tuple(answer.lines), answer.latency_us, answer.discarded_count
+                key = tuple(answer.lines), answer.latency_us
                 groups[key][digest] = function
         own_answer, functions = groups.popitem()
         for other_answer, group in groups.items():

@@ -30,7 +30,6 @@ from gact.guard.hints import (
     bind_words,
     decode_hint,
     encode_hint_record,
-    encode_omission,
     set_call_delay,
 )
 from gact.native.loader import KernelModule
@@ -192,15 +191,11 @@ class Call:
         """Whether a line that was not queued has no record yet."""
         return self._excess is not None and self._excess.has_lines
 
-    def add_omissions(self, undecoded_count: int = 0) -> None:
-        """Queue the records of each node's excess lines, within the first interval's budget.
-
-        An earlier version's log of answers has only the `undecoded_count` of some lines.
-        """
-        records = list(self._excess.take_records()) if self._excess and self.has_excess else []
-        if undecoded_count:
-            records.append((encode_omission(undecoded_count), np.arange(self._node_count)))
-        for record, nodes in records:
+    def add_omissions(self) -> None:
+        """Queue the records of each node's excess lines, within the first interval's budget."""
+        for record, nodes in (
+            self._excess.take_records() if self._excess and self.has_excess else ()
+        ):
             self.add_hint(decode_hint(record), 1, nodes, self._max_length + 1)
 
     def take_excess(self, arrival_us: int) -> Deliveries | None:

@@ -161,7 +161,7 @@ class SimAdvisor:
             evidence.writer.append_answer(replace(answer, lines=lines))
             if self._throttled_call is None:
                 evidence.observations.append_observation(observation)
-        call.add_omissions(answer.discarded_count)
+        call.add_omissions()
         self._is_partial = answer.is_partial
         self._finish_interval(self.open_call, ready_us)
         return call.take_deliveries()
@@ -257,7 +257,6 @@ class SimAdvisor:
             reject_host_failure(tracker.status)
         if self._throttled_call is None:
             tracker.count_latency(answer.latency_us)
-        tracker.count_discarded(answer.discarded_count)
         return answer
 
 

@@ -48,7 +48,8 @@ class RecordedAdvisor:
             return Answer(now_us, observation.round, 0, [])
         lines = [self._mask_hint(line, observation.round - answer.round) for line in answer.lines]
         self._partial_call_us = now_us if answer.is_partial else None
-        return replace(answer, time_us=now_us, round=observation.round, lines=lines)
+        # `late_call_ids` are dropped, because they index the other run's calls.
+        return Answer(now_us, observation.round, answer.latency_us, lines, answer.is_partial)
 
     def _should_skip_answer(self, now_us: int) -> bool:
         if self._current is None or self._next is None:

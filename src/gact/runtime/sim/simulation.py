@@ -143,9 +143,7 @@ class Simulation:
         self._run_steps(None, stops_at_call=True)
         return None if self._has_drained else self._advice.observation
 
-    def answer_call(
-        self, lines: Iterable[bytes], latency_us: int = 0, discarded_count: int = 0
-    ) -> None:
+    def answer_call(self, lines: Iterable[bytes], latency_us: int = 0) -> None:
         """Answer the open call with JSON hints. Otherwise the advisor does, when time advances."""
         self._check_open()
         observation, lines = self._advice.observation, list(lines)
@@ -153,9 +151,7 @@ class Simulation:
             raise InputError("no advisor call is open: call run_until_call first")
         if not 0 <= latency_us < NEVER or any(type(line) is not bytes for line in lines):
             raise InputError(f"expected lines of bytes, and a latency_us ({latency_us}) from 0")
-        answer = Answer(
-            observation.time_us, observation.round, int(latency_us), lines, discarded_count
-        )
+        answer = Answer(observation.time_us, observation.round, int(latency_us), lines)
         self._advice.answer_call(answer)
 
     def prepare_copier(self, copier: GraphCopier, compute_answer: AnswerFunction | None) -> None:

@@ -73,6 +73,6 @@ class LiveCaller:
         answer = await self._compute_answer(observation)
         await asyncio.sleep(max(0, start_us + answer.latency_us - router.get_time_us()) / 1e6)
         lines = router.route_lines(call, answer.lines)
-        router.route_omissions(call, answer.discarded_count)
+        router.route_omissions(call)
         router.record_answer(replace(answer, lines=lines))
         return answer

@@ -86,8 +86,8 @@ class HintRouter:
         self._send_hints(call.take_deliveries())
         return compact_lines
 
-    def route_omissions(self, call: Call, undecoded_count: int = 0) -> None:
-        call.add_omissions(undecoded_count)
+    def route_omissions(self, call: Call) -> None:
+        call.add_omissions()
         self._send_hints(call.take_deliveries())
 
     def route_excess(self, call: Call) -> None:
@@ -102,4 +102,3 @@ class HintRouter:
         if self._writer is not None:
             with _exit_on_write_error():
                 self._writer.append_answer(answer)
-        self.tracker.count_discarded(answer.discarded_count)
