@@ -16,18 +16,25 @@ from tests.runtime.launcher.processes import wait_until
 
 pytestmark = pytest.mark.usefixtures("mechanisms", "two_cores")
 
-# It reports its scheduling when that changes, or after `timeout_s`.
+# It reports its scheduling when that changes, or after `timeout_s`. A demoted advisor's children
+# exit first: they would take the little CPU time that a busy host leaves for its answers.
 SPINNING_COMMAND = """
-import contextlib, json, os, sys, time
+import contextlib, json, mmap, os, sys, time
+stop_flag = mmap.mmap(-1, 1)
 for _ in range({process_count}):
     if not os.fork():
         if {has_sessions}:
             os.setsid()
-        while True:
+        while not stop_flag[0]:
             pass
+        os._exit(0)
 end_s = time.monotonic() + {timeout_s}
 while time.monotonic() < end_s and os.sched_getscheduler(0) != os.SCHED_IDLE:
     time.sleep(0.05)
+if os.sched_getscheduler(0) == os.SCHED_IDLE:
+    stop_flag[0] = 1
+    for _ in range({process_count}):
+        os.wait()
 report_ready()
 while read_call():
     with contextlib.suppress(PermissionError):
@@ -59,8 +66,7 @@ def start_spinning_host(directory, process_count, timeout_s, has_sessions=False)
     source = SPINNING_COMMAND.format(
         process_count=process_count, timeout_s=timeout_s, has_sessions=has_sessions
     )
-    # One call spins for up to `timeout_s`, and a demoted advisor waits for an idle core.
-    spec = create_spec(directory, response_timeout_s=30, **create_command(source, is_ready=False))
+    spec = create_spec(directory, **create_command(source, is_ready=False))
     return start_advisor_host(spec, directory, is_recorded=not has_sessions)
 
 
