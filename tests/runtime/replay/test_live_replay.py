@@ -93,8 +93,13 @@ def test_striped_run_with_an_inconsistent_leader_and_a_crashed_relay_replays(tmp
     run_live(spec, tmp_path)
     assert_promises_pass(tmp_path)
     entries = [entry for items in read_records(tmp_path).values() for entry, _ in items]
-    # A leader that has used all stripes skips attempt 1, and live timing selects that round.
-    assert {entry.attempt for entry in entries if isinstance(entry, SentPieces)} > {0}
+    resends = [entry for entry in entries if isinstance(entry, SentPieces) and entry.attempt]
+    first_resends = {entry.round: entry for entry in reversed(resends)}.values()
+    # Timing selects these rounds, so test_recording.py restores the pieces of every attempt.
+    assert first_resends
+    for entry in first_resends:
+        has_unused_stripe = entry.sent_count < len(group) - 1
+        assert entry.attempt == (1 if has_unused_stripe else 2)
     event_count, difference = replay_live(tmp_path, 7, None)
     assert event_count > 1000 and difference is None
 

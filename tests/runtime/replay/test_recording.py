@@ -22,6 +22,11 @@ from gact.runtime.replay.records import SharedRecord
 from gact.runtime.replay.restoration import InputRestorer, ReplayDifference
 from gact.state.commands import Commands, Request, build_request_statement, hash_payload
 from gact.transport.packets import decode_packet, encode_packet
+from tests.replication.test_stripes import (
+    build_loaded_network,
+    list_leader_pieces,
+    withhold_payloads,
+)
 
 CONFIG = ClusterConfig(cluster_id=bytes(32), seed=1, node_count=4, f=1, session_count=1)
 SCHEME = TokenScheme(1, 4)
@@ -50,10 +55,10 @@ FORGED_PROPOSAL = Proposal(
 
 
 class RecordedCluster:
-    def __init__(self, directory):
+    def __init__(self, directory, validator=VALIDATOR):
         self.directory, self.records = directory, []
         self.nodes = [
-            InputRecorder(directory, node, VALIDATOR, self.records.append) for node in range(4)
+            InputRecorder(directory, node, validator, self.records.append) for node in range(4)
         ]
 
     def transfer_packet(self, sender, receiver, packet):
@@ -112,6 +117,21 @@ def test_relayed_and_fetched_piece_is_encoded_again_and_not_stored(tmp_path, ind
     assert sum(map(len, cluster.records)) < VALUE_BYTES and not list(tmp_path.iterdir())
     restorer = cluster.create_restorer()
     assert restorer.restore_message(relayed) == restorer.restore_message(fetched) == piece
+
+
+def test_pieces_of_each_attempt_of_a_leader_are_encoded_again(tmp_path):
+    network = build_loaded_network(7, ())
+    withhold_payloads(network, [network.get_leader(1)])
+    network.run_for(2)
+    pieces = [piece for _, piece in list_leader_pieces(network, 2)]
+    assert {piece.attempt for piece in pieces} == {0, 1, 2}
+    cluster = RecordedCluster(tmp_path, network.shared.validator)
+    records = [cluster.transfer_packet(0, 1, encode_packet(piece)) for piece in pieces]
+    assert not list(tmp_path.iterdir())
+    proposal, _ = PIECE_ORIGINS.get_value(pieces[0])
+    commands = {(item.session, item.sequence): item.commands for item in proposal.requests}
+    restorer = cluster.create_restorer(lambda *key: commands[key])
+    assert list(map(restorer.restore_message, records)) == pieces
 
 
 def test_piece_of_no_known_payload_is_stored(tmp_path):
