@@ -5,23 +5,26 @@ import pytest
 from tests.runtime.sim.runs import LIGHT_LOAD, run_and_check
 
 
-def measure_mean_latency_ms(run_directory, **tables):
+def measure_run(run_directory, **tables):
     run_directory.mkdir(exist_ok=True)
     run = run_and_check(run_directory, advisor={"kind": "none"}, **tables)
     assert run.promises["progress"].status == "pass"
-    return run.metrics.latency_mean_ms
+    return run.metrics
 
 
 @pytest.mark.parametrize(
-    "settings",
+    ("settings", "min_stall_time_ms"),
     [
-        {},
-        {"network": {"preset": "wan"}},
-        {"network": {"round_trip_ms": [[550]]}},
-        {"seed": 821096753, "load": {}},  # eight faulty leaders in a row, under the default load
+        ({}, 385_000),
+        ({"network": {"preset": "wan"}}, 385_000),
+        ({"network": {"round_trip_ms": [[550]]}}, 385_000),
+        # Eight faulty leaders in a row, under the default load.
+        ({"seed": 821096753, "load": {}}, 360_000),
     ],
 )
-def test_stretched_timeouts_cost_little_more_than_under_a_fixed_timeout(settings, tmp_path):
+def test_stretched_timeouts_cost_little_more_than_under_a_fixed_timeout(
+    settings, min_stall_time_ms, tmp_path
+):
     tables = {
         "duration_s": 520,
         "cluster": {"node_count": 150},
@@ -29,15 +32,15 @@ def test_stretched_timeouts_cost_little_more_than_under_a_fixed_timeout(settings
         "byzantine": [{"behavior": "stretch-timeout", "nodes": "f", "delay_ms": 350}],
         **settings,
     }
-    fixed_ms = measure_mean_latency_ms(
-        tmp_path / "fixed", guard={"baseline_max_timeout_ms": 2000}, **tables
-    )
-    assert fixed_ms > 2800  # the attack itself works
-    assert measure_mean_latency_ms(tmp_path / "adaptive", **tables) < 1.5 * fixed_ms
+    fixed = measure_run(tmp_path / "fixed", guard={"baseline_max_timeout_ms": 2000}, **tables)
+    # The attack works. Unlike the latency, its stalls do not depend on the congestion window.
+    assert fixed.stall_time_ms > min_stall_time_ms
+    adaptive = measure_run(tmp_path / "adaptive", **tables)
+    assert adaptive.latency_mean_ms < 1.5 * fixed.latency_mean_ms
 
 
 def test_equivocators_on_shared_hosts_keep_the_mean_latency_under_2_s(tmp_path):
-    mean_ms = measure_mean_latency_ms(
+    metrics = measure_run(
         tmp_path,
         seed=1,
         duration_s=120,
@@ -46,4 +49,4 @@ def test_equivocators_on_shared_hosts_keep_the_mean_latency_under_2_s(tmp_path):
         load={},
         byzantine=[{"behavior": "equivocate", "nodes": "f", "window_s": [10, 100]}],
     )
-    assert mean_ms < 2000
+    assert metrics.latency_mean_ms < 2000
