@@ -1,6 +1,7 @@
 """Sessions upload to a home node, which forwards their requests to each leader."""
 
-from itertools import permutations
+from collections import defaultdict
+from itertools import pairwise, permutations
 
 import pytest
 
@@ -21,6 +22,27 @@ def test_each_request_is_uploaded_once_whoever_leads(tmp_path):
     network = LoadNetwork(tmp_path, 6, session_count=256, rate_per_s=200)
     network.drain_load()
     assert count_sent_requests(network) == len(network.list_committed_requests()) > 500
+
+
+@pytest.mark.parametrize(("session_count", "max_interval_count"), [(32, 1), (176, 1), (2000, 2)])
+def test_retries_in_an_outage_are_on_time_and_starve_no_session(
+    tmp_path, session_count, max_interval_count
+):
+    load = {"rate_per_s": 2 * session_count, "arrivals": "uniform", "timeout_ms": 1_000_000}
+    network = LoadNetwork(tmp_path, 1, session_count=session_count, client_zipf_exponent=0, **load)
+    network.drop_messages(lambda *delivery: True)
+    network.run_for(100)
+    times_us = defaultdict(list)
+    for time_us, address, _ in network.transcript:
+        if address >= network.config.node_count:
+            times_us[address].append(time_us)
+    assert len(times_us) == session_count
+    gaps_us = [
+        max(later - earlier for earlier, later in pairwise([*items, network.now_us]))
+        for items in times_us.values()
+    ]
+    interval_us = network.spec.load.retry_interval_ms * 1000
+    assert min(gaps_us) <= interval_us and max(gaps_us) <= max_interval_count * interval_us
 
 
 def test_all_sessions_recover_soon_after_an_outage(tmp_path):
