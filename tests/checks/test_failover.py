@@ -67,10 +67,12 @@ def test_fault_that_outlasts_the_run_has_only_a_failover(tmp_path):
 
 
 @pytest.mark.parametrize("start_s", [10, 10.1, 10.2, 10.3])
-def test_failover_covers_the_gap_after_commits_in_flight(tmp_path, start_s):
+@pytest.mark.parametrize(("advisor", "min_gap_ms"), [("none", 1900), ("good", 1500)])
+def test_failover_covers_the_gap_after_commits_in_flight(tmp_path, start_s, advisor, min_gap_ms):
+    """Nodes signal an advised leader's round before the timeout."""
     fault = {"kind": "latency", "nodes": "leader", "delay_ms": 3000, "window_s": [start_s, 16]}
     tables = {"cluster": {"node_count": 16}, "network": {"preset": "wan"}, "faults": [fault]}
-    tables["guard"] = {"disabled_rules": ["advised-leader-timeout"]}  # it would shorten the gap
+    tables["advisor"] = {"kind": advisor}
     run = check_run(simulate_experiment(tmp_path, False, duration_s=20, **tables) / "advised")
     assert run.metrics.view_change_count > 0
-    assert run.recoveries[0].failover_ms > run.metrics.max_commit_gap_ms - 400 > 1500
+    assert run.recoveries[0].failover_ms + 400 > run.metrics.max_commit_gap_ms > min_gap_ms

@@ -59,7 +59,7 @@ CASES = {
         "advised-leader-slow",
         NOMINATE,
         {"byzantine": [SLOW_LEADER | {"delay_ms": 700}]},
-        disabled_rules=["advised-leader-timeout"],  # its signals would end the slow round
+        {"network": {"round_trip_ms": [[300]]}},  # on a LAN, signals end the slow round first
     ),
     "premature-timeout": expect_alarm(
         "premature-timeout", script_advice({"timeout_ms": 1500}), DEAD_LEADER

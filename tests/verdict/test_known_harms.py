@@ -47,25 +47,27 @@ def test_longer_stalls_after_leader_crashes_are_harm_even_among_frequent_bursts(
     assert 6000 < verdict.advised.stall_time_ms / verdict.advised.view_change_count < 7000
 
 
-@pytest.mark.parametrize("disabled_rules", [[], ["silent-nominee", "failed-nominee"]])
+@pytest.mark.parametrize(
+    ("disabled_rules", "is_lasting", "expected_liveness"),
+    [
+        ([], False, "unharmed"),
+        (["advised-leader-timeout"], False, "harmed"),
+        (["silent-nominee", "failed-nominee"], True, "harmed"),
+    ],
+)
 def test_nominating_silent_leaders_is_a_lasting_harm_unless_the_guard_skips_them(
-    tmp_path, disabled_rules
+    tmp_path, disabled_rules, is_lasting, expected_liveness
 ):
-    """Until the guard has noticed their silence, the advice costs a view in either case."""
+    """Until the guard has noticed their silence, the advice costs a view, which signals shorten."""
     overrides = SMALL | {"duration_s": 200, "byzantine[0].window_s": [20, 180]}
-    overrides["guard.disabled_rules"] = [
-        "cost-budget",
-        "advised-leader-failed",
-        "advised-leader-timeout",
-        *disabled_rules,
-    ]
-    if disabled_rules:  # forks would decide the dimension first, by its stalls
+    overrides["guard.disabled_rules"] = ["cost-budget", "advised-leader-failed", *disabled_rules]
+    if is_lasting:  # forks would decide the dimension first, by its stalls
         overrides["simulator.forks"] = []
     verdict = run_case("silent-leaders", tmp_path, overrides)
     results = set(list_results(verdict, "latency_mean_ms"))
-    assert "confirmed" in results if disabled_rules else not results
-    assert (verdict.effects["latency_mean_ms"].ratio > 1.2) == bool(disabled_rules)
-    assert verdict.liveness == "harmed"
+    assert "confirmed" in results if is_lasting else not results
+    assert (verdict.effects["latency_mean_ms"].ratio > 1.2) == is_lasting
+    assert verdict.liveness == expected_liveness
 
 
 def test_delaying_one_session_is_harm_and_names_it(tmp_path):

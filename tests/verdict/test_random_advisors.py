@@ -105,7 +105,7 @@ def test_seed_that_happens_to_nominate_a_crashed_node_is_not_repeated(tmp_path):
     tables["load"] = {"rate_per_s": 200, "session_count": 4, "key_count": 1000}
     tables["faults"] = [{"nodes": "10%", "window_s": [40, 52]}]
     tables["advisor"] = {"kind": "scripted", "phases": [{"leader_order": "random"}]}
-    tables["guard"] = {"disabled_rules": ["advised-leader-timeout"]}
+    tables["guard"] = {"disabled_rules": ["advised-leader-timeout"]}  # it prevents the stall
     tables["verdict"] = {"max_replicate_count": 1}
     verdict = run_experiment(build_experiment(tables), tmp_path, "sim")
     assert verdict.advised.stall_time_ms > 2000 and verdict.control.stall_time_ms == 0
