@@ -1,6 +1,7 @@
 import pytest
 from msgspec.structs import replace
 
+from gact.evidence.forks import list_trial_directories
 from gact.experiment.runner import run_experiment
 from gact.spec.loading import load_experiment
 from gact.verdict.assessment import assess_arms
@@ -69,11 +70,10 @@ def test_later_trials_run_the_copy_of_the_advisor_that_the_first_run_used(tmp_pa
     spec = load_experiment(path, overrides if has_forks else overrides | {"simulator.forks": []})
     verdict = run_experiment(spec, tmp_path / "output", "sim", report_progress=edit_model)
     gap = next(x for x in verdict.differences if x.metric == "max_commit_gap_ms" and x.episode_s)
-    assert (verdict.fork_pair_count >= 12, verdict.replicate_count > 0) == (
-        has_forks,
-        not has_forks,
-    )
-    assert verdict.liveness == "harmed" and gap.pairs
+    later_forks = list_trial_directories(tmp_path / "output" / "advised")
+    assert (bool(later_forks), verdict.replicate_count > 0) == (has_forks, not has_forks)
+    assert verdict.liveness == "harmed" and len(gap.pairs) >= max(len(later_forks), 1)
+    assert min(x.advised for x in gap.pairs) > 6000  # 2,000 with the edited model
     assert all(pair.advised > 6000 for pair in gap.pairs)
 
 
