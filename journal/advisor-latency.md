@@ -29,8 +29,8 @@ online learner starts fresh. A campaign runs one trial per advisor and cluster s
 There is no file of measurements. Each advised run's manifest has the completed specification, and a resumption reads it there.
 
 The first version stored the result like a value of the user's. `gact run DIR/experiment.toml --set advisor.options.size=...` then
-simulated a slow model with the fast one's latency. `trial_digest` now ties the values to the advisor and the cluster's size. A model
-that turns slow only later is still missed, so a run warns if calls exceeded the deadline in wall time but not in virtual time.
+simulated a slow model with the fast one's latency. `trial_digest` now ties the values to the advisor and the cluster's size. The
+last two sections cover a model that turns slow only later.
 
 ## Queueing behind other runs
 
@@ -53,17 +53,55 @@ At first such a run only got a warning, and its late hints were applied. Two rem
 | Use the real time of a slow call | A stalled host would change the trace, so results would depend on the workers |
 | Void the run | Chosen. A result stays repeatable, or does not exist, and the message names the key to set |
 
-The run is void when eight of its last 64 calls exceed both the advice deadline and three times their modelled latency. A share
-of all calls was rejected as the rule, because two stalls of a busy host are 4% of a short run. A shared model's call is repeated
-alone if the replica's wall time for its batch exceeds the deadline. The wait for a replica does not count.
+The second rule voided the run when eight of its last 64 calls exceeded both the advice deadline and three times their modelled latency. A share
+of all calls was rejected as the rule, because two stalls of a busy host are 4% of a short run. A shared model's call was repeated
+alone if the replica's wall time for its batch exceeded the deadline.
 
 The first rule asked for eight calls in a row, and used a batch's CPU time divided by its size. An independent test broke it three
 ways. Each model took 250 ms from call 70 of 127 on, against a deadline of 100 ms, and all 429 hints were applied.
 
-| Model | With the first rule | Now |
+| Model | With the first rule | With the second |
 |---|---|---|
 | Slow in seven of eight calls | A verdict and a warning | Void |
 | Slow in every second call | A verdict and a warning | Void |
 | A `BatchAdvisor` that waits without CPU time, as for a GPU | A verdict and no warning | Void |
 
-Fewer slow calls still cause only the warning, because one run cannot tell them from stalls of its host.
+Fewer slow calls caused only the warning, on the guess that one run cannot tell them from stalls of its host. So a model that was
+slow only at faults had its late hints applied, and got a verdict.
+
+## One slow call voids the run
+
+The guess was wrong: the kernel counts each thread's wait for a core in `schedstat`. A call's *own time* is the time in which the
+caller saw no answer, minus that wait of the advisor's threads, and at least the CPU time of its busiest thread. The caller polls 16
+times per deadline, and drops what a poll takes beyond two intervals, which is a suspension. One call whose own time exceeds the
+deadline voids the run, if its modelled latency meets the deadline. The count of slow calls, the factor of three and the warning are gone.
+
+| Option | Why not |
+|---|---|
+| CPU time alone | It misses a model that waits for a GPU or a server. |
+| Repeat the call | Only a `BatchAdvisor` can repeat one call. A busy host delays the repetition too, and a model that compiles for a new input is quick the second time. |
+| Apply the own time as the call's latency | The verdict would be right, but a time near the deadline or a misattributed delay would change the trace silently. A void run costs only a retry. |
+
+Each row has 22 planted calls against a deadline of 100 ms, with the simulator, the advisor and ten spinning processes on one core:
+
+| Planted call | Calls over the deadline in wall time | In own time, `Advisor` | `BatchAdvisor` |
+|---|---|---|---|
+| 40 ms of CPU time | 58 and 67, up to 921 ms | 0 | 0 |
+| 125 ms of CPU time | 29 and 23 | 22 | 22 |
+| A sleep of 125 ms | 58 and 44 | 9 | 22 |
+
+The first version capped each poll at one interval, and omitted the time between polls. It lost 4% to the rounding of the timeout,
+and missed a model of 210 ms against 200.
+
+A replica repeats a slow batch. If that is slow again, each run repeats its call alone, so a large batch or another run's input
+voids nothing. If it is quick, the model had a delay of its own, which voids the batch's runs; a campaign retries them.
+
+**Limits.**
+
+- The own time is a lower bound. The caller cannot know when an answer arrived during its own last wait for a core, which explains
+  the 9 above. One detected call in a run or its forks suffices.
+- The first call of a process is exempt, as in the trial: it may compile the model, and in a fork it follows the reseeding. A
+  replica's first batch of each size counts with its repetition.
+- These count as the model's time, so they can void a run but cannot change a verdict: a wait for a disk or an outside server, a
+  SIGSTOP to the advisor alone, and the wait for a core of a process that exits during the call, or on a kernel without `schedstat`.
+- A model with a random tail beyond the deadline needs `latency` now, because the drawn late calls are not the really late ones.

@@ -1,11 +1,17 @@
 """An external advisor's measured latency and reported version, in runs and campaigns."""
 
+import os
 import shutil
+import signal
+import subprocess
+import time
+from types import SimpleNamespace
 
 import pytest
 import tomli_w
 
 import gact
+from gact.advisors.hosting.call_timer import CallTimer
 from gact.errors import InputError, RunError
 from gact.evidence.manifest import read_manifest
 from gact.experiment import advisor_trials
@@ -173,10 +179,12 @@ def test_stored_latency_of_a_model_that_is_slower_now_gives_no_verdict(
 
 
 LATE_SLOWDOWN = """
-import time, gact
+import os, signal, time, gact
 
 def compute_hint(call_id):
-    time.sleep(0.25 * (call_id in SLOW_CALL_IDS))  # like a GPU's model, it uses no CPU time
+    end_s = time.thread_time() + 0.3
+    if call_id in SLOW_CALL_IDS:
+        SLOW_STATEMENT
     return {"timeout_ms": 1500}
 
 class Model(gact.Advisor):
@@ -194,35 +202,96 @@ class ModelWithSlowBatches(BatchModel):
     def advise_batch(self, observations, states):
         call_id = observations[0].call_id if len(observations) > 1 else 0
         return [compute_hint(call_id)] * len(observations), states
+
+class ModelWithCache(BatchModel):
+    max_call_id = -1
+
+    def advise_batch(self, observations, states):
+        call_id = observations[0].call_id
+        hint = compute_hint(call_id if call_id > self.max_call_id else -1)
+        self.max_call_id = max(self.max_call_id, call_id)
+        return [hint] * len(observations), states
 """
+SLEEP = "time.sleep(0.3)"  # like a GPU's model, it uses no CPU time
+SPIN = "while time.thread_time() < end_s: pass"
+BATCH_MODEL = {"target": "model.py:BatchModel", "max_batch_size": 16}
 
 
-def run_with_slow_calls(tmp_path, table, call_ids, **keys):
-    (tmp_path / "model.py").write_text(LATE_SLOWDOWN.replace("SLOW_CALL_IDS", repr(call_ids)))
+def write_slow_model(tmp_path, table, call_ids, statement=SLEEP, **keys):
+    code = LATE_SLOWDOWN.replace("SLOW_CALL_IDS", repr(call_ids))
+    (tmp_path / "model.py").write_text(code.replace("SLOW_STATEMENT", statement))
     table |= {"duration_s": 50, "guard": {"advice_deadline_ms": 200}}
-    return run_experiment(tmp_path, table | {"advisor": table["advisor"] | keys})
+    return table | {"advisor": table["advisor"] | keys}
 
 
 @pytest.mark.parametrize(
-    ("call_ids", "keys"),
+    ("statement", "keys"),
     [
-        (range(70, 78), {}),
-        (range(70, 118, 6), {}),
-        (range(70, 78), {"target": "model.py:BatchModel", "max_batch_size": 16}),
+        (SLEEP, {}),
+        (SPIN, {}),
+        (SLEEP, BATCH_MODEL),
+        (SPIN, BATCH_MODEL | {"max_batch_size": 1}),
+        (SLEEP, BATCH_MODEL | {"target": "model.py:ModelWithCache"}),
+        (SLEEP, {"sandbox": False}),
     ],
-    ids=["in-a-row", "every-sixth", "batched"],
+    ids=["waiting", "computing", "batched", "lone", "quick-when-repeated", "unconfined"],
 )
-def test_model_that_turns_slow_after_its_trial_gets_no_verdict(tmp_path, table, call_ids, keys):
-    with pytest.raises(RunError, match="the advisor has turned slow: 8 of the last 64 calls"):
-        run_with_slow_calls(tmp_path, table, call_ids, **keys)
+def test_model_with_one_slow_call_after_its_trial_gets_no_verdict(tmp_path, table, statement, keys):
+    with pytest.raises(RunError, match=r"turned slow: .* guard\.advice_deadline_ms = 200"):
+        run_experiment(tmp_path, write_slow_model(tmp_path, table, [70], statement, **keys))
+    assert not (tmp_path / "run/verdict.json").exists()
+
+
+def test_slow_call_is_late_with_the_latency_that_the_error_recommends(tmp_path, table):
+    verdict = run_experiment(tmp_path, write_slow_model(tmp_path, table, [70], latency="measured"))
+    assert verdict.advice.rejection_counts["late"] >= 4
+
+
+@pytest.mark.parametrize("keys", [{}, BATCH_MODEL])
+def test_slow_first_call_does_not_void_the_run(tmp_path, table, keys):
+    verdict = run_experiment(tmp_path, write_slow_model(tmp_path, table, [0], **keys))
+    assert verdict.advisor["call_count"] > 78
 
 
 def test_slow_batches_of_quick_calls_do_not_void_the_run(tmp_path, table):
     keys = {"target": "model.py:ModelWithSlowBatches", "max_batch_size": 2}
-    verdict = run_with_slow_calls(tmp_path, table, range(70, 78), **keys)
-    assert verdict.advisor["call_count"] > 78 and verdict.advisor["underrated_call_count"] < 8
+    verdict = run_experiment(tmp_path, write_slow_model(tmp_path, table, range(70, 74), **keys))
+    assert verdict.advisor["call_count"] > 78
 
 
-def test_few_slow_calls_after_the_trial_cause_a_warning(tmp_path, table):
-    warnings = run_with_slow_calls(tmp_path, table, range(70, 73)).warnings
-    assert any("exceeded the advice deadline in wall time" in text for text in warnings)
+STARVATION = """os.sched_setaffinity(0, [{core}])
+        end_s = time.monotonic() + 0.3
+        for pid in {pids}: os.kill(pid, signal.SIGCONT)
+        while time.monotonic() < end_s: pass
+        for pid in {pids}: os.kill(pid, signal.SIGSTOP)"""
+
+
+@pytest.fixture
+def starvation():
+    """A statement during which six processes outside the advisor compete for its core."""
+    core, argv = min(os.sched_getaffinity(0)), ["sh", "-c", "while :; do :; done"]
+    processes = [subprocess.Popen(argv, start_new_session=True) for _ in range(6)]
+    for process in processes:
+        process.send_signal(signal.SIGSTOP)
+        os.sched_setaffinity(process.pid, [core])
+    yield STARVATION.format(core=core, pids=[process.pid for process in processes])
+    for process in processes:
+        process.kill()
+        process.wait()
+
+
+@pytest.mark.parametrize("keys", [{}, BATCH_MODEL])
+def test_calls_that_wait_for_a_core_do_not_change_the_trace(tmp_path, table, starvation, keys):
+    keys = keys | {"sandbox": False}
+    starved = write_slow_model(tmp_path, table, range(70, 78), starvation, **keys)
+    verdict = run_experiment(tmp_path, starved)
+    assert verdict.advisor["response_max_ms"] >= 300
+    quick = write_slow_model(tmp_path, table, [], latency={"p50_ms": 1}, **keys)
+    assert run_experiment(tmp_path, quick, "quick").trace_digest == verdict.trace_digest
+
+
+def test_suspension_of_the_caller_is_not_the_advisors_time():
+    timer = CallTimer(list)
+    timer.start_call(0.2)
+    timer.poll_descriptors(SimpleNamespace(poll=lambda timeout_ms: time.sleep(0.3) or [(0, 1)]))
+    assert timer.measure_own_time_s() <= 0.025

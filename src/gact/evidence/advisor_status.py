@@ -41,7 +41,6 @@ class AdvisorStatus(Document, kw_only=True):
     response_p50_ms: float | None = None  # an external advisor's wall times
     response_p99_ms: float | None = None
     response_max_ms: float | None = None
-    underrated_call_count: int = 0  # punctual under a trial's latency, but not in wall time
     replica_cpu_s: float = 0  # this run's share of a BatchAdvisor's batches, with their padding
     is_repeatable: bool | None = None  # False: its answers depend on their batches
 
@@ -57,12 +56,6 @@ class AdvisorStatus(Document, kw_only=True):
             warnings.append(
                 f"{self.undelivered_count} of the advisor's {self.hint_count} lines reached no "
                 "node's rules: they name none, or exceed twice guard.max_hint_count in one call"
-            )
-        if self.underrated_call_count > 1:
-            warnings.append(
-                f"{self.underrated_call_count} of {self.call_count} calls exceeded the advice "
-                "deadline in wall time, but not under the latency of the advisor's trial; unless "
-                "the host was busy, set advisor.latency to the model's real response times"
             )
         if self.is_repeatable is False:
             warnings.append(

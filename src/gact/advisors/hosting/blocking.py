@@ -1,8 +1,9 @@
 """Calls an external advisor, and waits for its answer.
 
 The simulator's clock stands still meanwhile, so wall time affects an answer only if `latency` is
-"measured". Otherwise it can only end the advisor, at `response_timeout_s`, which is recorded as a
-failure. A suspension of the host does not count. Live, a thread of the advisor host waits.
+"measured". Otherwise it can only void the run, if it refutes a trial's latency, or end the advisor,
+at `response_timeout_s`. A suspension of the host does not count. Live, a thread of the advisor host
+waits.
 """
 
 import time
@@ -10,6 +11,7 @@ from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from copy import deepcopy
+from math import inf
 from typing import Any, Literal, NamedTuple
 
 from gact.advisors.answers import Answer
@@ -29,8 +31,6 @@ from gact.system import Stopwatch, count_available_cores
 
 CallerMode = Literal["sim", "live", "standing"]
 _LIVE_TIMEOUT_S = 3.0
-_SLOWDOWN_FACTOR = 3
-_MAX_SLOW_CALL_COUNT, _RECENT_CALL_COUNT = 8, 64
 
 
 class SavedCaller(NamedTuple):
@@ -52,8 +52,7 @@ class BlockingCaller:
         """Return when the advisor's setup has finished, or raise GactError."""
         self._spec = spec
         self._is_measured = spec.latency == "measured"
-        self._has_trial_latency = bool(getattr(spec.latency, "trial_digest", None))
-        self._slow_flags: deque[bool] = deque(maxlen=_RECENT_CALL_COUNT)
+        self._has_trial_latency = mode == "sim" and getattr(spec.latency, "trial_digest", None)
         self._mode = mode
         self._context = context
         self._tracker = tracker
@@ -81,38 +80,33 @@ class BlockingCaller:
         if self._is_waiting or self._lines:
             self._collect_lines(answer)
             return answer
+        modelled_us = 0 if self._is_measured else self._latency.draw_latency_us()
+        deadline_s = self._context.policy.advice_deadline_ms / 1000
+        limit_s = deadline_s if self._has_trial_latency and modelled_us <= 1e6 * deadline_s else inf
         start_s, self._is_waiting = time.monotonic(), True
-        self.session.start_call(observation)
+        self.session.start_call(observation, limit_s)
         self._collect_lines(answer)
         duration_s = time.monotonic() - start_s
         self._tracker.count_response(duration_s)
-        modelled_us = 0 if self._is_measured else self._latency.draw_latency_us()
         real_us = int(duration_s * 1e6) if self._is_measured or self._mode != "sim" else 0
         answer.latency_us = max(modelled_us, real_us)
-        if self._has_trial_latency:
-            self._check_trial_latency(answer, 1000 * duration_s)
+        if duration_s > limit_s and self.status.state == "ok":
+            self._reject_late_answer(answer, limit_s)
         return answer
 
-    def _check_trial_latency(self, answer: Answer, duration_ms: float) -> None:
-        """Raise RunError if the model has turned slow, since its late hints would be applied.
-
-        A busy host delays single calls, or all by a small factor. Such calls are only counted.
-        """
-        modelled_ms, deadline_ms = answer.latency_us / 1000, self._context.policy.advice_deadline_ms
-        if modelled_ms > deadline_ms:
+    def _reject_late_answer(self, answer: Answer, deadline_s: float) -> None:
+        """Raise RunError unless the host caused the delay, since late hints would be applied."""
+        if (own_s := self.session.measure_own_time_s()) <= deadline_s:
             return
-        if isinstance(self.session, BatchSession):
-            duration_ms = 1000 * self.session.measure_lone_call_s(deadline_ms / 1000)
-        self.status.underrated_call_count += duration_ms > deadline_ms
-        self._slow_flags.append(duration_ms > max(deadline_ms, _SLOWDOWN_FACTOR * modelled_ms))
-        if sum(self._slow_flags) >= _MAX_SLOW_CALL_COUNT:
-            raise RunError(
-                f"the run is void, because the advisor has turned slow: {_MAX_SLOW_CALL_COUNT} of "
-                f"the last {_RECENT_CALL_COUNT} calls exceeded guard.advice_deadline_ms = "
-                f"{deadline_ms:g}, the last in round {answer.round} with {duration_ms:.0f} ms, but "
-                f"its trial measured about {modelled_ms:.0f} ms; set advisor.latency to its real "
-                'times or to "measured"'
-            )
+        remedy = 'set advisor.latency to its real times or to "measured"'
+        if self._spec.gpu_count or not self._spec.is_isolated:
+            remedy += ", or lower advisor.max_concurrent_run_count if it waited for other runs"
+        raise RunError(
+            f"the run is void, because the advisor has turned slow: its call in round "
+            f"{answer.round} took {1000 * own_s:.0f} ms without the host's delays, which exceeds "
+            f"guard.advice_deadline_ms = {1000 * deadline_s:g}, but its trial measured about "
+            f"{answer.latency_us / 1000:.0f} ms; {remedy}"
+        )
 
     @contextmanager
     def open_branch(self, seed: int) -> Iterator[Callable[[], None]]:

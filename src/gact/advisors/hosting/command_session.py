@@ -3,6 +3,7 @@
 from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
+from math import inf
 from typing import NamedTuple
 
 import psutil
@@ -58,6 +59,7 @@ class CommandSession:
         self._timeout_s = timeout_s
         self._deadline_ms = context.policy.advice_deadline_ms
         self._call_id = -1
+        self._is_warm = False  # the first call of a process may compile the model, or reseed it
         self._calls = deque[tuple[int, int]](maxlen=_RETAINED_CALL_COUNT)  # round and time_us
         self.history: list[PastCall] | None = None  # if a list, it collects the calls
 
@@ -65,13 +67,19 @@ class CommandSession:
     def is_running(self) -> bool:
         return self._process.is_running
 
-    def start_call(self, observation: Observation) -> None:
+    def start_call(self, observation: Observation, limit_s: float) -> None:
+        self._process.timer.start_call(limit_s if self._is_warm else inf)
+        self._is_warm = True
         self._call_id += 1
         self._calls.append((observation.round, observation.time_us))
         message = encode_observation(observation, self._call_id) + b"\n"
         self._process.send_message(message)
         if self.history is not None:
             self.history.append(PastCall(self._calls[-1], zstandard.compress(message, 1)))
+
+    def measure_own_time_s(self) -> float:
+        """See `CallTimer.measure_own_time_s`. A process's first call counts as its setup."""
+        return self._process.timer.measure_own_time_s()
 
     def save_state(self) -> list[PastCall]:
         return list(self.history or ())
@@ -87,7 +95,7 @@ class CommandSession:
                 repeated = repeated.add_line(self._process.read_line(stopwatch, self._timeout_s))
             if repeated != call:
                 raise AdvisorCopyError(f"another process answered call {self._call_id} differently")
-        self.history = list(history)
+        self.history, self._is_warm = list(history), bool(history)
 
     def read_output(self, stopwatch: Stopwatch) -> Output | None:
         """Return None if `stopwatch` exceeds the timeout, or the process has ended."""
@@ -129,7 +137,8 @@ class CommandSession:
     def open_branch(self, seed: int) -> Iterator[Callable[[], None]]:
 
         def enter_branch() -> None:
-            self._is_branch = True
+            self._is_branch, self._is_warm = True, False
+            self._process.timer.forget_processes()
 
         if not self.is_running:
             yield enter_branch

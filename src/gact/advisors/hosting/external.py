@@ -14,6 +14,7 @@ import psutil
 from msgspec.structs import replace
 
 from gact.advisors.context import AdvisorContext
+from gact.advisors.hosting.call_timer import CallTimer
 from gact.advisors.hosting.command import build_command
 from gact.advisors.hosting.copies import create_working_copy
 from gact.advisors.hosting.facilities import select_mechanisms
@@ -30,7 +31,6 @@ from gact.spec.advisor import AdvisorSpec
 from gact.system import Stopwatch
 
 _READ_BYTES = 1 << 16
-_POLL_INTERVAL_MS = 50
 _EXIT_TIMEOUT_S = 5.0
 _READ_TIMEOUT_S = 30.0
 _PROBE_TIMEOUT_S = 1.0
@@ -84,6 +84,7 @@ class ExternalAdvisor:
             command = replace(command, shared_core_count=shared_core_count)
             self._process = AdvisorProcess(command, log_path or tracker.directory / STDERR_FILE)
             resources.enter_context(closing(self._process))
+            self.timer = CallTimer(self._process.list_advisor_process_ids)
             self.ready = self._wait_for_setup(spec)
             self._has_started = True
             if replica_index is not None or not self.ready.is_batched:  # it has run its setup
@@ -195,7 +196,7 @@ class ExternalAdvisor:
             poller.register(descriptor, select.POLLIN)
             if self._unsent:
                 poller.register(self._process.input_descriptor, select.POLLOUT)
-            if descriptor in dict(poller.poll(_POLL_INTERVAL_MS)):
+            if descriptor in self.timer.poll_descriptors(poller):
                 if data := os.read(descriptor, _READ_BYTES):
                     self._output += data
                     return True

@@ -32,6 +32,7 @@ class AdvisorProcess:
     def __init__(self, command: Command, log_path: Path) -> None:
         self._log_path = log_path
         self._is_sandboxed = command.policy is not None
+        self._has_namespaces = command.policy is not None and command.policy.has_namespaces
         self._exit: AdvisorExit | None = None
         self._has_ended = False
         argv = [sys.executable, "-P", "-m", "gact.advisors.hosting.supervisor"]
@@ -66,6 +67,12 @@ class AdvisorProcess:
 
     def list_descendants(self) -> list[psutil.Process]:
         return psutil.Process(self._supervisor.pid).children(recursive=True)
+
+    def list_advisor_process_ids(self) -> list[int]:
+        """Omit the supervisor, which in namespaces is the first descendant of `unshare`."""
+        with suppress(psutil.Error):  # it has exited
+            return [process.pid for process in self.list_descendants()[self._has_namespaces :]]
+        return []
 
     def measure_memory_bytes(self) -> int:
         """Return the proportional set size of the supervisor and its descendants."""

@@ -5,6 +5,7 @@ A run sends a `Model` and receives a `ModelInfo` or a GactError. It then sends a
 sends None once per HEARTBEAT_INTERVAL_S.
 """
 
+from math import inf
 from pathlib import Path
 from typing import NamedTuple
 
@@ -33,12 +34,14 @@ class ModelInfo(NamedTuple):
 class Batch(NamedTuple):
     requests: list[Request]
     padded_size: int | None = None  # None: the one call may share a batch with other runs' calls
+    limit_s: float = inf  # of the own time, above which it is measured exactly
 
 
 class BatchResult(NamedTuple):
     replies: list[Reply]
     cpu_s: float  # its requests' share of the replica's time, with the padding
-    wall_s: float  # of the whole batch, without the wait for a replica
+    own_s: float  # of the whole batch, without the wait for a replica; see `CallTimer`
+    is_always_slow: bool = False  # a repetition of the batch exceeded `limit_s` too
 
 
 class Failure(NamedTuple):

@@ -156,9 +156,10 @@ class ReplicaPool:
         """If the batch fails, its calls are repeated alone, so an input fails only its own run."""
         requests = [request for work in works for request in work.batch.requests]
         padded_size = works[0].batch.padded_size or self._batch_size
+        limit_s = min(work.batch.limit_s for work in works)
         for _ in range(_ATTEMPT_COUNT if len(works) == 1 else 1):
             start_s = time.monotonic()
-            result = replica.compute_batch(requests, padded_size)
+            result = replica.compute_batch(requests, padded_size, limit_s)
             if self._is_closed or isinstance(result, BatchResult):
                 break
         if isinstance(result, Failure):
@@ -171,7 +172,7 @@ class ReplicaPool:
         with self._condition:
             self._gather_s = min(max(_MIN_GATHER_S, time.monotonic() - start_s), _ACTIVE_RUN_S)
             self._answer_times_s |= dict.fromkeys((work.run for work in works), time.monotonic())
-        size = len(requests) // len(works)
+        size, cpu_s = len(requests) // len(works), result.cpu_s / len(works)
         for index, work in enumerate(works):
             replies = result.replies[index * size : (index + 1) * size]
-            work.future.set_result(BatchResult(replies, result.cpu_s / len(works), result.wall_s))
+            work.future.set_result(result._replace(replies=replies, cpu_s=cpu_s))

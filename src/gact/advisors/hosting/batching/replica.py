@@ -1,7 +1,6 @@
 """One sandboxed process that holds a model, and is started again after a failure."""
 
 import pickle
-import time
 from contextlib import suppress
 from pathlib import Path
 from tempfile import mkdtemp
@@ -10,7 +9,7 @@ import msgspec
 from msgspec.structs import replace
 
 from gact.advisors.hosting.batching.messages import BatchResult, Failure, Model, ModelInfo
-from gact.advisors.hosting.batching.worker import Request
+from gact.advisors.hosting.batching.worker import ADVISE, Request
 from gact.advisors.hosting.external import ExternalAdvisor
 from gact.advisors.hosting.messages import MAX_LINE_BYTES, RESPONSE_TIMEOUT_S, describe_timeout
 from gact.advisors.hosting.pinned import PinnedAdvisor
@@ -32,10 +31,11 @@ class Replica:
         self._timeout_s = model.spec.response_timeout_s or RESPONSE_TIMEOUT_S
         self._tracker = StatusTracker(model.spec.kind, Path(mkdtemp()))
         self._process: ExternalAdvisor | None = None
+        self._warm_sizes: set[int] = set()  # of the process's batches of calls
 
     def start_process(self) -> ModelInfo:
         """Raise GactError if the setup fails."""
-        self._tracker.status.state = "ok"
+        self._tracker.status.state, self._warm_sizes = "ok", set()
         self._process = process = ExternalAdvisor(
             self._pinned,
             replace(self._model.context, seed=0),  # the weights must not depend on the first run
@@ -53,13 +53,15 @@ class Replica:
         status = self._tracker.status
         return ModelInfo(status.version, status.sandbox_mechanisms, process.measure_memory_bytes())
 
-    def compute_batch(self, requests: list[Request], padded_size: int) -> BatchResult | Failure:
+    def compute_batch(
+        self, requests: list[Request], padded_size: int, limit_s: float
+    ) -> BatchResult | Failure:
         try:
             if self._process is None:
                 self.start_process()
         except GactError as error:
             return Failure("crashed", str(error), self.read_log_tail())
-        if (result := self._exchange_messages(requests, padded_size)) is not None:
+        if (result := self._time_batch(requests, padded_size, limit_s)) is not None:
             return result
         self._tracker.report_failure("unresponsive", describe_timeout(self._timeout_s))
         self.stop_process()
@@ -81,9 +83,27 @@ class Replica:
             return file.read()
         return b""
 
-    def _exchange_messages(self, requests: list[Request], padded_size: int) -> BatchResult | None:
-        process, stopwatch, start_s = self._process, Stopwatch(), time.monotonic()
+    def _time_batch(
+        self, requests: list[Request], padded_size: int, limit_s: float
+    ) -> BatchResult | None:
+        """Repeat a slow batch. The first one of a size may compile the model, so it is excused."""
+        result = self._exchange_messages(requests, padded_size, limit_s)
+        is_warm = padded_size in self._warm_sizes
+        if requests[0][0] == ADVISE:
+            self._warm_sizes.add(padded_size)
+        if result is None or result.own_s <= limit_s:
+            return result
+        if (repeated := self._exchange_messages(requests, padded_size, limit_s)) is None:
+            return None
+        own_s = result.own_s if is_warm else repeated.own_s
+        return result._replace(own_s=own_s, is_always_slow=repeated.own_s > limit_s)
+
+    def _exchange_messages(
+        self, requests: list[Request], padded_size: int, limit_s: float
+    ) -> BatchResult | None:
+        process, stopwatch = self._process, Stopwatch()
         assert process is not None
+        process.timer.start_call(limit_s)
         process.send_message(pickle.dumps((padded_size, requests), 5))
         if (line := process.read_line(stopwatch, self._timeout_s)) is None:
             return None
@@ -102,4 +122,4 @@ class Replica:
                 return None
             parts.append(part)
         replies = list(zip(parts[::2], parts[1::2], strict=True))
-        return BatchResult(replies, header.cpu_s, time.monotonic() - start_s)
+        return BatchResult(replies, header.cpu_s, process.timer.measure_own_time_s())

@@ -61,7 +61,8 @@ class BatchSession:
         self._connection: Connection | None = None
         self._info = ModelInfo(None, (), 0)
         self._call_id, self._round = -1, 0
-        self._batch_s = 0.0  # the wall time of the latest batch
+        self._limit_s = inf  # of the latest call
+        self._result = BatchResult([], 0, 0)  # of the latest batch
         self._request: Request = (CREATE, encode_context(context), b"")
         with ExitStack() as resources:
             resources.callback(self.close)
@@ -73,7 +74,8 @@ class BatchSession:
         status.version, status.sandbox_mechanisms = self._info.version, self._info.mechanisms
         status.is_sandboxed, status.is_repeatable = spec.sandbox, spec.is_repeatable
 
-    def start_call(self, observation: Observation) -> None:
+    def start_call(self, observation: Observation, limit_s: float) -> None:
+        self._limit_s = limit_s if self._call_id >= 0 else inf  # the trial omits the first call too
         self._call_id, self._round = self._call_id + 1, observation.round
         self._request = ADVISE, encode_arrays(observation, self._call_id), self._state
         if self.samples is not None:
@@ -90,14 +92,14 @@ class BatchSession:
         # Only the host's own records may contain a newline.
         return Output([line.replace(b"\n", b" ") for line in lines], ends_call=True)
 
-    def measure_lone_call_s(self, limit_s: float) -> float:
-        """Return the latest call's wall time without a batch, or an upper bound within `limit_s`.
+    def measure_own_time_s(self) -> float:
+        """Return the latest call's own time without a batch, or an upper bound within its limit.
 
-        If its batch took longer, the call is repeated alone, and that answer is discarded.
+        If the batch's size or another run's call may be the cause, the call is repeated alone.
         """
-        if self._batch_s > limit_s and self._model.spec.max_batch_size != 1 and self.is_running:
+        if self._result.is_always_slow and self._model.spec.max_batch_size != 1:
             self.compute_batch([self._request], 1)
-        return self._batch_s
+        return self._result.own_s
 
     def save_state(self) -> tuple[int, bytes]:
         """The state is opaque: only a replica decodes it."""
@@ -110,10 +112,11 @@ class BatchSession:
         self, requests: list[Request], padded_size: int | None, timeout_s: float = inf
     ) -> list[Reply]:
         """Report a failure, and then return no reply."""
-        result = self._exchange_messages(Batch(requests, padded_size), timeout_s)
+        limit_s = self._limit_s if requests[0][0] == ADVISE else inf
+        result = self._exchange_messages(Batch(requests, padded_size, limit_s), timeout_s)
         if isinstance(result, BatchResult):
             self._tracker.status.replica_cpu_s += result.cpu_s
-            self._batch_s = result.wall_s
+            self._result = result
             return result.replies
         self._disconnect()
         if result is not None:
