@@ -2,6 +2,12 @@ import json
 
 import pytest
 
+from gact.confirm import comparison
+from gact.confirm.cases import CaseLimits
+from gact.confirm.results import MeasuredPair
+from gact.confirm.runner import confirm_harm
+from gact.confirm.trials import PairResult
+from gact.verdict.experiment import read_verdict
 from tests.campaign.support import run_gact
 
 SCENARIO = """
@@ -62,6 +68,34 @@ def test_excerpt_that_is_too_long_names_the_option(tmp_path):
     assert not (directory / "confirmation").exists()
     result = run_gact("confirm", directory, "--metric", "agreement", exit_status=2)
     assert "max_commit_gap_ms" in result.stderr
+
+
+def test_failed_live_promise_outlasts_an_interruption_and_fails_the_campaign(tmp_path, monkeypatch):
+    """No later live run can replace the evidence of that failure."""
+    (tmp_path / "spec.toml").write_text(SCENARIO + LONG_TIMEOUT)
+    (tmp_path / "night.toml").write_text('runtime = "sim"\n[[experiments]]\nfile = "spec.toml"')
+    arguments = "campaign", tmp_path / "night.toml", "-o", tmp_path / "night", "--explain", "0"
+    run_gact(*arguments)
+    [directory] = tmp_path.glob("night/experiments/*")
+    evidence = directory / "confirmation/pair-1/evidence"
+    loss = MeasuredPair(advised=2, control=1, is_loss=True, is_gain=False)
+    tie = MeasuredPair(advised=1, control=1, is_loss=False, is_gain=False)
+
+    def fail_agreement_once(draws, *_):
+        if evidence.exists():
+            raise KeyboardInterrupt
+        evidence.mkdir(parents=True)
+        return [PairResult(x, ("agreement",), "") for x, _ in zip((loss, tie), draws, strict=False)]
+
+    monkeypatch.setattr(comparison, "simulate_pairs", lambda draws, *_: [loss] * len(draws))
+    monkeypatch.setattr(comparison, "execute_live_pairs", fail_agreement_once)
+    harm = read_verdict(directory).harms[0]
+    with pytest.raises(KeyboardInterrupt):
+        confirm_harm(directory, harm, directory / "confirmation", None, CaseLimits(7), print)
+    result = run_gact("confirm", directory, "--max-duration", "2", exit_status=1)
+    assert "agreement failed in a live run" in result.stdout and evidence.exists()
+    result = run_gact(*arguments, "--confirm", "1", exit_status=1)
+    assert "agreement failed in a live run" in result.stderr and evidence.exists()
 
 
 def test_experiment_without_a_harm_starts_no_run(tmp_path):

@@ -141,9 +141,13 @@ def run_campaign_file(
             )
             for note in notes:
                 display.print_line(f"note: {note}")
+    failures = []
     if summary.harmed and confirmation_count:
-        outcomes = outcome_set.outcomes
-        confirm_worst_harms(outcomes, confirmation_count, ray_address, end_s=end_s - report_s)
+        confirmations = confirm_worst_harms(
+            outcome_set.outcomes, confirmation_count, ray_address, end_s=end_s - report_s
+        )
+        for name, confirmation in confirmations.items():
+            failures += [f"{name}: {x} failed in a live run" for x in confirmation.failed_promises]
     report_path = write_report(output_directory, outcome_set)  # first: stdout may be closed
     summarize_night(output_directory, outcome_set)
     cases = list_gate_cases(outcome_set, min_advised_fraction)
@@ -153,11 +157,10 @@ def run_campaign_file(
         print("The deadline has stopped the campaign. The same command resumes it.")
     print(escape_line(f"Report: {report_path}"))
     if conditions:
-        exit_on_failures(
-            [f"{case.name}: {x}" for case in cases for x in case.list_failures(conditions)]
-        )
-        if summary.lost_advisor:
-            raise typer.Exit(RunError.exit_status)
+        failures += [f"{case.name}: {x}" for case in cases for x in case.list_failures(conditions)]
+    exit_on_failures(failures)
+    if conditions and summary.lost_advisor:
+        raise typer.Exit(RunError.exit_status)
     raise typer.Exit(summary.exit_status)
 
 

@@ -12,6 +12,7 @@ from statistics import median
 from gact.confirm.cases import Case, CaseLimits, iterate_cases
 from gact.confirm.hosts import measure_live_capacity
 from gact.confirm.results import (
+    CONFIRMATION_FILE,
     CaseSummary,
     ComparedPair,
     Confirmation,
@@ -20,6 +21,7 @@ from gact.confirm.results import (
 )
 from gact.confirm.scaling import describe_size, iterate_sizes
 from gact.confirm.trials import execute_live_pairs, simulate_pairs
+from gact.evidence.documents import write_document
 from gact.spec.experiment import ExperimentSpec
 from gact.spec.hardware import HardwareSpec
 from gact.system import count_available_cores
@@ -68,6 +70,7 @@ class RuntimeComparison:
         self._result, self._harm, self._spec = result, harm, spec
         self._ray_address, self._report_step = ray_address, report_step
         self._capacity = measure_live_capacity(directory, ray_address)
+        self._path = directory / CONFIRMATION_FILE
         self._pair_directories = (directory / f"{PAIR_PREFIX}{index}" for index in count(1))
 
     def run_cases(self, window_s: tuple[int, int], limits: CaseLimits) -> None:
@@ -138,6 +141,7 @@ class RuntimeComparison:
             live = execute_live_pairs(draws, self._harm, run_count, self._ray_address)
             failed = (name for pair in live for name in pair.failed_promises)
             result.failed_promises = tuple(dict.fromkeys((*result.failed_promises, *failed)))
+            write_document(self._path, result)  # an interruption must not lose a failed promise
             if reason := next((x.invalid_reason for x in live if x.invalid_reason), None):
                 self._add_note(f"a live run of {describe_size(spec)} was invalid: {reason}")
                 return None

@@ -5,6 +5,7 @@ from typing import Literal
 
 from msgspec import Struct
 
+from gact.checks.results import PROMISE_NAMES
 from gact.errors import GactError
 from gact.evidence.documents import SealedDocument, read_document
 from gact.verdict.results import Harm, Verdict
@@ -53,6 +54,13 @@ class Confirmation(SealedDocument, kw_only=True):
     pairs: tuple[ComparedPair, ...] = ()
     failed_promises: tuple[str, ...] = ()  # in a live run, other than the harm itself
     notes: tuple[str, ...] = ()
+
+    @property
+    def has_live_violation(self) -> bool:
+        """Whether a live run has failed any promise, including that of the harm."""
+        is_promise = self.harm is not None and self.harm.metric in PROMISE_NAMES
+        has_violation = is_promise and any(pair.live.advised for pair in self.pairs)
+        return has_violation or bool(self.failed_promises)
 
 
 def read_confirmation(directory: Path, verdict: Verdict) -> Confirmation | None:

@@ -2,6 +2,7 @@
 
 import shutil
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -13,8 +14,8 @@ from gact.confirm.results import (
     CONFIRMATION_FILE,
     Confirmation,
 )
-from gact.errors import InputError, VersionError
-from gact.evidence.documents import write_document
+from gact.errors import GactError, InputError, VersionError
+from gact.evidence.documents import read_document, write_document
 from gact.evidence.layout import ADVISED_DIRECTORY, CONTROL_DIRECTORY, SPEC_FILE, get_pair_paths
 from gact.evidence.manifest import read_manifest
 from gact.experiment.output import lock_output_directory
@@ -36,7 +37,8 @@ def confirm_harm(
 ) -> Confirmation:
     """Write and return the confirmation of `harm`, which is None if the verdict has no harm.
 
-    It replaces an earlier one in `output_directory`.
+    It replaces an earlier one in `output_directory`, unless a live run of that one has failed a
+    promise. It then returns that one, because no repetition may show the failure again.
     """
     directory, output_directory = directory.absolute(), output_directory.absolute()
     verdict = read_verdict(directory)
@@ -57,6 +59,8 @@ def confirm_harm(
         harm=harm,
     )
     with lock_output_directory(output_directory, CONFIRMATION_FILE):
+        if kept := _find_kept_confirmation(output_directory):
+            return kept
         write_document(output_directory / CONFIRMATION_FILE, confirmation)
         for path in output_directory.glob(f"{PAIR_PREFIX}*"):
             shutil.rmtree(path)
@@ -67,6 +71,18 @@ def confirm_harm(
         comparison.run_cases(locate_harm(spec, harm, runs), limits)
         write_document(output_directory / CONFIRMATION_FILE, confirmation)
     return confirmation
+
+
+def _find_kept_confirmation(output_directory: Path) -> Confirmation | None:
+    with suppress(GactError):  # it may be absent
+        earlier = read_document(output_directory / CONFIRMATION_FILE, Confirmation)
+        if earlier.has_live_violation:
+            note = (
+                f"this is the earlier result, because {output_directory} holds the evidence of a "
+                "failed promise; move that directory or pass --output to run another"
+            )
+            return replace(earlier, notes=(*earlier.notes, note))
+    return None
 
 
 def _load_spec(directory: Path, verdict: Verdict, advised_directory: Path) -> ExperimentSpec:
