@@ -41,8 +41,8 @@ from gact.evidence.layout import (
 )
 from gact.evidence.manifest import Versions, get_versions, read_manifest
 from gact.experiment.identity import compute_input_digest
-from gact.pinning.copies import read_index
 from gact.pinning.fingerprints import hash_file
+from gact.pinning.index import read_index
 from gact.spec.experiment import ExperimentSpec, Runtime
 from gact.spec.output_directories import STORE_MARKER_FILE
 

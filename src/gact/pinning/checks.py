@@ -3,10 +3,11 @@
 from pathlib import Path
 
 from gact.errors import InputError
-from gact.pinning.copies import CopyIndex, fingerprint_copy, require_installations
-from gact.pinning.fingerprints import MetadataSnapshot, hash_file
+from gact.pinning.fingerprints import MetadataSnapshot
+from gact.pinning.index import CopyIndex, fingerprint_copy, require_installations
 from gact.pinning.packages import find_environment
 from gact.pinning.program import Program
+from gact.pinning.upgrades import may_have_added_files
 
 
 class InPlaceCheck:
@@ -19,18 +20,12 @@ class InPlaceCheck:
         self._root = str(root)
         self._snapshots: list[tuple[MetadataSnapshot, str]] = []
         snapshot = MetadataSnapshot(self._root)
-        expected_digest: str | None = fingerprint_copy(root, index)
-        # Before format 3, an unsandboxed program ran in the copy, and may have added files.
-        if not (index.has_complete_fingerprints or program.is_confined) and all(
-            (root / name).is_file() and hash_file(root / name) == digest
-            for name, digest in index.file_digests.items()
-        ):
-            expected_digest = None
+        is_extensible = may_have_added_files(program, root, index)
+        expected_digest = None if is_extensible else fingerprint_copy(root, index)
         self._add_snapshot(snapshot, expected_digest)
         read_paths = list(map(str, map(program.locate_path, program.read_paths)))
         for path in dict.fromkeys((*read_paths, *index.fingerprints)):
-            is_complete = index.has_complete_fingerprints and path not in index.in_place_paths
-            self._add_snapshot(MetadataSnapshot(path, is_complete), index.fingerprints.get(path))
+            self._add_snapshot(index.read_metadata(path), index.fingerprints.get(path))
 
     def require_unchanged(self) -> None:
         require_installations(self._table, self._index, self.site_directories)

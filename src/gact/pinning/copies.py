@@ -6,61 +6,32 @@ DIGEST/absolute/    the files outside that tree
 """
 
 import logging
-import os
 import shutil
 import stat
-from collections.abc import Collection, Iterator, Sequence
 from functools import cache
 from pathlib import Path
 from tempfile import TemporaryDirectory
-from typing import NamedTuple
 
-import msgspec
-from blake3 import blake3
-from msgspec import Struct, field
+from msgspec import Struct
 from msgspec.structs import replace
 
 from gact.durable_files import rename_durably
 from gact.errors import InputError, RunError
-from gact.evidence.documents import Document, read_document, write_document
+from gact.evidence.documents import write_document
 from gact.pinning.commands import hash_command
-from gact.pinning.fingerprints import MetadataSnapshot, fingerprint_files, hash_file
+from gact.pinning.fingerprints import hash_file
+from gact.pinning.index import INDEX_FILE, CopyIndex, read_index, require_installations
 from gact.pinning.packages import (
     find_environment,
     hash_local_packages,
     list_package_versions,
 )
 from gact.pinning.program import Program
-from gact.pinning.sources import FILES_DIRECTORY, Sources, add_dependencies
+from gact.pinning.sources import Sources, add_dependencies
+from gact.pinning.upgrades import is_earlier_copy, rebuild_earlier_index
 from gact.spec.advisor import COPY_NAME_LENGTH
 
-_INDEX_FILE = "copy.json"
 _logger = logging.getLogger(__name__)
-
-
-class CopyIndex(Document, kw_only=True):
-    format_version: int = 3
-    working_directory: str
-    aliases: dict[str, str]
-    file_digests: dict[str, str]
-    # See `Sources`. None in format 1, whose programs import from their search paths in place.
-    search_paths: dict[str, tuple[str, ...]] | None = None
-    in_place_paths: tuple[str, ...] = ()
-    fingerprints: dict[str, str] = field(default_factory=dict)  # of those and of `read_paths`
-    package_versions: dict[str, str] = field(default_factory=dict)  # of the imported ones
-    package_digests: dict[str, str] = field(default_factory=dict)  # see `hash_local_packages`
-    command_digests: dict[str, str] = field(default_factory=dict)  # see `find_commands`
-    has_complete_fingerprints: bool = False  # of `read_paths`; from format 3 on
-
-    def compute_digest(self) -> str:
-        """Empty parts are omitted, so a copy of an earlier format keeps its digest."""
-        search_paths = {key: names for key, names in (self.search_paths or {}).items() if names}
-        parts = (search_paths, self.fingerprints, self.package_versions)
-        content = (self.working_directory, self.aliases, self.file_digests)
-        digests = (self.package_digests, self.command_digests)
-        values = content + parts * any(parts) + digests * any(digests)
-        encoded = msgspec.json.encode(values, order="deterministic")
-        return blake3(encoded).hexdigest()
 
 
 class Pin(Struct, frozen=True):
@@ -74,44 +45,33 @@ class Copier:
     """Digests and copies each source file once, however many programs name it."""
 
     def __init__(self) -> None:
-        self._file_digests: dict[Path, str] = {}
+        self._hash_file = cache(hash_file)
         self._fingerprints: dict[tuple[str, bool], str] = {}
         self._hash_command = cache(hash_command)
         self._copied_paths: dict[Path, Path] = {}
         self._complete_roots: set[Path] = set()
 
-    def build_pin(
-        self, program: Program, sources: Sources, has_complete_fingerprints: bool = True
-    ) -> Pin:
-        for path in set(sources.paths_by_name.values()).difference(self._file_digests):
-            self._file_digests[path] = hash_file(path)
+    def build_pin(self, program: Program, sources: Sources) -> Pin:
         paths = [*map(str, map(program.locate_path, program.read_paths)), *sources.in_place_paths]
-        # Results may be written below a search path, such as ".".
-        keys = [
-            (path, has_complete_fingerprints and path not in sources.in_place_paths)
-            for path in paths
-        ]
-        for key in set(keys).difference(self._fingerprints):
-            self._fingerprints[key] = MetadataSnapshot(*key).compute_digest()
         directories = find_environment(program).site_directories if sources.distributions else []
         versions = list_package_versions(directories)
         index = CopyIndex(
             working_directory=sources.working_directory,
             aliases=sources.aliases,
-            file_digests={
-                name: self._file_digests[path]
-                for name, path in sorted(sources.paths_by_name.items())
-            },
+            file_digests=self._hash_sources(sources),
             search_paths=sources.search_paths,
             in_place_paths=sources.in_place_paths,
-            fingerprints={key[0]: self._fingerprints[key] for key in keys},
             package_versions={
                 name: versions.get(name, "") for name in sorted(sources.distributions)
             },
             package_digests=hash_local_packages(directories, sources.distributions),
             command_digests={name: self._hash_command(name) for name in sources.commands},
-            has_complete_fingerprints=has_complete_fingerprints,
+            has_complete_fingerprints=True,
         )
+        for path in paths:
+            if (key := (path, path in sources.in_place_paths)) not in self._fingerprints:
+                self._fingerprints[key] = index.read_metadata(path).compute_digest()
+            index.fingerprints[path] = self._fingerprints[key]
         return Pin(index, sources)
 
     def open_copy(self, program: Program, root: Path, digest: str) -> Pin:
@@ -132,11 +92,11 @@ class Copier:
             distributions=set(stored.package_versions),
             commands=tuple(stored.command_digests),
         )
-        if stored.has_complete_fingerprints and program.argv:  # an earlier format keeps its digest
-            sources = add_dependencies(program, root, sources)
-        index = self.build_pin(program, sources, stored.has_complete_fingerprints).index
-        if not stored.has_complete_fingerprints:
-            index = replace(index, package_digests={})  # format 2 has none
+        if is_earlier_copy(stored):
+            index = rebuild_earlier_index(program, stored, self._hash_sources(sources))
+        else:
+            sources = add_dependencies(program, root, sources) if program.argv else sources
+            index = self.build_pin(program, sources).index
         changed_paths = [
             path
             for path, item in index.fingerprints.items()
@@ -176,6 +136,9 @@ class Copier:
             (root / name).mkdir(parents=True, exist_ok=True)
         return root
 
+    def _hash_sources(self, sources: Sources) -> dict[str, str]:
+        return {name: self._hash_file(path) for name, path in sorted(sources.paths_by_name.items())}
+
     def _write_files(self, root: Path, pin: Pin) -> None:
         root.parent.mkdir(parents=True, exist_ok=True)
         with TemporaryDirectory(prefix=".", dir=root.parent) as staging_name:
@@ -183,7 +146,7 @@ class Copier:
             (staging_root / pin.index.working_directory).mkdir(parents=True)
             for name, source in pin.sources.paths_by_name.items():
                 self._copy_file(source, staging_root / name)
-            write_document(staging_root / _INDEX_FILE, pin.index)
+            write_document(staging_root / INDEX_FILE, pin.index)
             shutil.rmtree(root, ignore_errors=True)
             rename_durably(staging_root, root)
 
@@ -197,97 +160,8 @@ class Copier:
             return
         shutil.copyfile(source, destination)
         _copy_mode(source, destination)
-        if hash_file(destination) != self._file_digests[source]:
+        if hash_file(destination) != self._hash_file(source):
             raise InputError(f"{source} changed while it was copied; start again")
-
-
-def find_copy_root(directory: str, digest: str) -> Path | None:
-    """Return the self-contained directory of the copy that contains the working `directory`."""
-    return next(
-        (
-            path
-            for path in Path(directory).parents
-            if path.name == digest[:COPY_NAME_LENGTH] or os.path.isfile(path / _INDEX_FILE)
-        ),
-        None,
-    )
-
-
-def read_index(root: Path) -> CopyIndex:
-    if not (root / _INDEX_FILE).is_file():
-        raise InputError(f"{root}: expected a copy of a program's files, with its {_INDEX_FILE}")
-    return read_document(root / _INDEX_FILE, CopyIndex)
-
-
-def fingerprint_copy(root: Path, index: CopyIndex) -> str:
-    """Return the digest that a snapshot of the intact copy has."""
-    return fingerprint_files(index.file_digests | {_INDEX_FILE: hash_file(root / _INDEX_FILE)})
-
-
-def require_installations(table: str, index: CopyIndex, site_directories: Sequence[Path]) -> None:
-    """Raise InputError if a pinned package or command is not installed as it was."""
-    versions = list_package_versions(site_directories)
-    digests = hash_local_packages(site_directories, index.package_digests)
-    causes = [
-        f"the package {name} has version {versions.get(name, '')!r}; expected {expected!r}"
-        for name, expected in index.package_versions.items()
-        if versions.get(name, "") != expected
-    ]
-    causes += [
-        f"the package {name} was reinstalled with other files, or edited; expected the same"
-        for name, expected in index.package_digests.items()
-        if digests.get(name) != expected
-    ]
-    causes += [
-        f"the program {name} has changed or is missing; expected the same"
-        for name, expected in index.command_digests.items()
-        if hash_command(name) != expected
-    ]
-    for cause in causes:
-        raise InputError(
-            f"{cause}, as when the {table} was pinned. Install that version, or start again from "
-            f"the original experiment file, or remove {table}.digest to run a new version"
-        )
-
-
-class Difference(NamedTuple):
-    description: str
-    is_relevant: bool  # it is an edit of the program, and not of a file that lies beside it
-
-
-def iterate_differences(root: Path, pin: Pin) -> Iterator[Difference]:
-    """Compare a program's current files with its earlier copy at `root`."""
-    stored, current = read_index(root), pin.index
-    old_names = _map_relative_names(stored, stored.file_digests)
-    for key, name in _map_relative_names(current, current.file_digests).items():
-        source, old_name = pin.sources.paths_by_name[name], old_names.pop(key, None)
-        if old_name is None:
-            yield Difference(f"{source} is new", False)
-        elif stored.file_digests[old_name] != current.file_digests[name]:
-            is_referenced = name not in pin.sources.unreferenced_names
-            yield Difference(f"{source} differs from {root / old_name}", is_referenced)
-    for old_name in old_names.values():
-        yield Difference(f"the original of {root / old_name} is missing", False)
-    for path, fingerprint in stored.fingerprints.items():
-        if current.fingerprints.get(path, fingerprint) != fingerprint:
-            yield Difference(f"the files in {path} have changed", True)
-    for name, version in stored.package_versions.items():
-        if current.package_versions.get(name) != version:
-            yield Difference(f"the package {name} is no longer version {version}", True)
-    digests = current.package_digests | current.command_digests
-    for name, digest in (stored.package_digests | stored.command_digests).items():
-        if digests.get(name) != digest:
-            yield Difference(f"the installation of {name} has changed", True)
-
-
-def _map_relative_names(index: CopyIndex, names: Collection[str]) -> dict[str, str]:
-    """The keys do not depend on which directory is the base of the copy."""
-    return {
-        os.path.relpath(name, index.working_directory)
-        if name.startswith(FILES_DIRECTORY)
-        else f"/{name}": name
-        for name in names
-    }
 
 
 def _list_files(root: Path) -> dict[str, Path]:

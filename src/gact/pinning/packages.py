@@ -85,26 +85,27 @@ def has_own_package(directory: str) -> bool:
     return os.path.isabs(directory) and os.path.isfile(Path(directory, OWN_PACKAGE, "__init__.py"))
 
 
-def list_unpinned_modules(
-    program: Program, variables: Mapping[str, str], has_pinned_modules: bool
-) -> list[Path]:
-    """Return what stays in place on the search paths: gact, or for a copy of format 1, all."""
-    environment = find_environment(program)
-    entries = {name: variables.get(name, "").split(os.pathsep) for name in SEARCH_PATH_VARIABLES}
-    roots = [ImportRoot(Path(entry)) for entry in filter(os.path.isabs, entries.pop(PYTHON_PATH))]
-    paths = [
+def list_import_roots(program: Program, variables: Mapping[str, str]) -> list[ImportRoot]:
+    """Return the absolute entries of PYTHONPATH in `variables`, and the editable installs."""
+    entries = filter(os.path.isabs, variables.get(PYTHON_PATH, "").split(os.pathsep))
+    return [*map(ImportRoot, map(Path, entries)), *find_environment(program).editable_roots]
+
+
+def list_own_packages(program: Program, variables: Mapping[str, str]) -> list[Path]:
+    """Return the copies of gact on the search paths, which a program uses in place."""
+    roots = list_import_roots(program, variables)
+    return [path for root in roots for path in list_modules(root, OWN_PACKAGE)]
+
+
+def list_modules(root: ImportRoot, pattern: str) -> list[Path]:
+    return [
         path
-        for root in (*roots, *environment.editable_roots)
-        for path in root.path.glob(OWN_PACKAGE if has_pinned_modules else root.only_name or "*")
+        for path in root.path.glob(pattern)
         if path.suffix in (".py", ".so")
         or os.path.isfile(path / "__init__.py")
         or root.path.name == "src"
         or is_installation(root.path)
     ]
-    if not has_pinned_modules:
-        names = [entry for values in entries.values() for entry in filter(os.path.isabs, values)]
-        paths += (*map(Path, filter(os.path.exists, names)), *environment.hook_paths)
-    return paths
 
 
 def list_package_versions(directories: Sequence[Path]) -> dict[str, str]:

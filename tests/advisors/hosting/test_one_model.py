@@ -18,7 +18,7 @@ from gact.advisors.answers import read_answers
 from gact.advisors.hosting.copies import AdvisorCopier, get_copy_root, rebase_copy
 from gact.campaign.backends.archives import pack_entries, unpack_entries
 from gact.errors import InputError
-from gact.pinning.copies import read_index
+from gact.pinning.index import read_index
 from gact.spec.loading import build_experiment, format_experiment
 from tests.advisors.builders import (
     GuardGroup,

@@ -193,9 +193,9 @@ class Call:
 
     def add_omissions(self) -> None:
         """Queue the records of each node's excess lines, within the first interval's budget."""
-        for record, nodes in (
-            self._excess.take_records() if self._excess and self.has_excess else ()
-        ):
+        if self._excess is None or not self.has_excess:
+            return
+        for record, nodes in self._excess.take_records():
             self.add_hint(decode_hint(record), 1, nodes, self._max_length + 1)
 
     def take_excess(self, arrival_us: int) -> Deliveries | None:

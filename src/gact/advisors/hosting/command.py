@@ -18,11 +18,12 @@ from gact.advisors.hosting.protocol import SCRATCH_DIRECTORY, Command, SandboxPo
 from gact.advisors.hosting.startup.sitecustomize import COUNTER_VARIABLE, SEED_VARIABLE
 from gact.errors import InputError
 from gact.evidence.advisor_status import SandboxMechanism
-from gact.pinning.copies import CopyIndex
+from gact.pinning.index import CopyIndex
 from gact.pinning.installations import get_search_path as get_search_path
 from gact.pinning.installations import get_user_base, list_installed_paths, list_system_paths
-from gact.pinning.packages import PYTHON_PATH, has_own_package, list_unpinned_modules
+from gact.pinning.packages import PYTHON_PATH, has_own_package, list_own_packages
 from gact.pinning.sources import translate_path
+from gact.pinning.upgrades import list_uncopied_modules
 from gact.spec.advisor import AdvisorSpec
 
 _WORKER_PATH = Path(__file__).resolve().with_name("python_worker.py")
@@ -66,7 +67,8 @@ def build_command(
         "PYTHONHASHSEED": "0",
         "PYTHONDONTWRITEBYTECODE": "1",
     }
-    unpinned_paths = list_unpinned_modules(program, environment, index.search_paths is not None)
+    unpinned_paths = list_uncopied_modules(program, index, environment)
+    unpinned_paths = unpinned_paths or list_own_packages(program, environment)
     temporary_paths: list[Path] = []
     link_entry = partial(_link_search_entry, create_directory, temporary_paths)
     environment |= _build_search_paths(copy_root, index, environment, link_entry)

@@ -19,14 +19,9 @@ from gact.evidence.advisor_status import ADVISOR_DIRECTORY
 from gact.evidence.integrity import require_intact_file
 from gact.evidence.layout import ADVISED_DIRECTORY
 from gact.evidence.manifest import read_manifest
-from gact.pinning.copies import (
-    Copier,
-    Difference,
-    Pin,
-    find_copy_root,
-    iterate_differences,
-    read_index,
-)
+from gact.pinning.copies import Copier, Pin
+from gact.pinning.differences import Difference, iterate_differences
+from gact.pinning.index import find_copy_root, read_index
 from gact.pinning.installations import SOURCE_SUFFIXES, is_installed_program
 from gact.pinning.packages import PYTHON_PATH, SEARCH_PATH_VARIABLES
 from gact.pinning.program import Program

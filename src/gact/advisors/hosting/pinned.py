@@ -10,7 +10,7 @@ from gact.errors import InputError
 from gact.evidence.advisor_status import PACKAGES_FILE, AdvisorPackages
 from gact.evidence.documents import write_document
 from gact.pinning.checks import InPlaceCheck
-from gact.pinning.copies import read_index
+from gact.pinning.index import read_index
 from gact.pinning.packages import list_package_versions
 from gact.spec.advisor import AdvisorSpec
 
