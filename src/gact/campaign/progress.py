@@ -13,6 +13,7 @@ from gact.evidence.documents import Document, read_document
 class CampaignProgress(Document, kw_only=True):
     """Covers the latest invocation of the campaign."""
 
+    format_version: int = 2  # version 1 has fewer keys
     elapsed_s: float = 0.0
     remaining_s: float | None = None  # an estimate, once a job has made progress
     fraction: float = 0.0  # of the elapsed and the remaining time; it never decreases

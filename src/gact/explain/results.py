@@ -79,7 +79,7 @@ class Mechanism(Struct, frozen=True, kw_only=True):
 class Explanation(SealedDocument, kw_only=True):
     FIRST_SEALED_VERSION = 1
 
-    format_version: int = 2
+    format_version: int = 3
     status: Literal["explained", "not_reproduced", "no_harm"]
     summary: str
     fields: tuple[HintField, ...] = ()

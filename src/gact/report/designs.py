@@ -83,7 +83,7 @@ class TradeOff(Struct, frozen=True, kw_only=True):
 
 
 class DesignComparison(Document, kw_only=True):
-    format_version: int = 2
+    format_version: int = 3
     kind: DesignKind
     contrasts: list[Contrast]
     trade_offs: list[TradeOff]  # of policies

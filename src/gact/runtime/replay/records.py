@@ -7,9 +7,9 @@ from gact.crypto.hashing import hash_fields
 from gact.replication.records import RecoveredState
 from gact.state.commands import Commands, Request
 
-FORMAT_VERSION = 3
-"""Earlier versions are read too. Version 2 lacks a hint's `call_age_ms`, and version 1 also
-`HintInput.error` and the signing record's fields."""
+FORMAT_VERSION = 4
+"""Earlier versions are read too. Version 3 has fewer messages and header fields, version 2 lacks a
+hint's `call_age_ms`, and version 1 also `HintInput.error` and the signing record's fields."""
 MESSAGE_KEY_BYTES = 16
 FINGERPRINT_BYTES = 16
 
