@@ -9,14 +9,15 @@ PYTEST := $(BIN)/pytest --quiet --no-loadscope-reorder
 CLUSTER_TESTS := tests/cli tests/compatibility tests/standing
 DEMO_OUTPUT := results/demo-$(shell date +%Y%m%d-%H%M%S)
 
-.PHONY: demo test lint install lock docs
+.PHONY: demo test lint collect install lock docs
 
 demo: .venv/runtime.stamp
 	$(BIN)/gact campaign examples/demo.toml --explain 0 --output $(DEMO_OUTPUT)
 
 # A live experiment gets four cores, because a saturated host makes its verdict inconclusive.
 # The standing clusters' tests have no verdict and share no fixture, so they are distributed singly.
-test: lint
+test: .venv/dev.stamp
+	$(MAKE) --no-print-directory --jobs=2 lint collect
 	$(PYTEST) --numprocesses $(CORE_COUNT) --maxprocesses 28 --dist loadgroup -m "not live"
 	$(PYTEST) --numprocesses $$(( $(CORE_COUNT) / 4 )) --maxprocesses 8 --dist loadgroup -m live \
 		$(addprefix --ignore=,$(CLUSTER_TESTS))
@@ -29,6 +30,11 @@ lint: .venv/dev.stamp
 	$(BIN)/mypy
 	$(BIN)/lint-imports
 
+# Caches the tests' rewritten assertions, which each worker would otherwise compile again.
+# The test run reports any error.
+collect: .venv/dev.stamp
+	-PYTHONDONTWRITEBYTECODE= $(PYTEST) --collect-only >/dev/null
+
 install: .venv/runtime.stamp
 
 docs: .venv/runtime.stamp
@@ -38,8 +44,11 @@ lock: .venv/dev.stamp
 	$(LOCK) --all-extras --output-file requirements/dev.txt
 	$(LOCK) --constraints requirements/dev.txt --output-file requirements/runtime.txt
 
+# A sandboxed advisor cannot cache bytecode, nor can any process under PYTHONDONTWRITEBYTECODE.
+# pip would compile on one core, and skip the editable sources. Like pip, this ignores errors.
 .venv/%.stamp: requirements/%.txt pyproject.toml | $(BIN)/pip
 	$(INSTALL) --requirement $< --editable .
+	-$(BIN)/python -m compileall -qq -j 0 .venv/lib src
 	touch $@
 
 $(BIN)/pip:
