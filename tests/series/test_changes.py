@@ -3,6 +3,7 @@ from random import Random
 from statistics import geometric_mean
 
 import pytest
+from msgspec.structs import replace
 
 from gact.report.formatting import format_ratios
 from gact.series.changes import list_changes, match_findings
@@ -29,10 +30,21 @@ def build_effect(ratio, generator, seeds=range(10), deviation=0.03, is_lower_bou
     return NightEffect(geometric_mean(values.values()), None, values, is_lower_bound, False)
 
 
-def list_regressions(previous, current):
+def compare_findings(previous, current):
     keys = {"source_digest": "", "is_campaign": True, "start_time_s": 0, "model_versions": []}
     nights = (NightSummary(**keys, unfinished_count=0, findings=x) for x in (previous, current))
-    return [change.description for change in list_changes(*nights) if change.is_regression]
+    return list_changes(*nights)
+
+
+def list_regressions(previous, current):
+    return [item.description for item in compare_findings(previous, current) if item.is_regression]
+
+
+def test_advice_that_is_no_longer_in_force_is_a_change():
+    old, similar, new = (replace(build_finding(), advised_mode_fraction=x) for x in (0.77, 0.5, 0))
+    [change] = compare_findings([old], [new])
+    assert change.description == "the time in advised mode went from 77% to 0%"
+    assert compare_findings([old], [similar]) == compare_findings([new], [new]) == []
 
 
 @pytest.mark.parametrize("seeds", [range(10), range(10, 20)])

@@ -196,3 +196,16 @@ def test_pruning_keeps_a_control_that_another_experiment_needs(tmp_path):
     assert "1 already finished" in run_gact("campaign", path, "-o", output).stderr
     run_gact("prune", output, "--yes")
     assert "2 already finished" in run_gact("campaign", path, "-o", output).stderr
+
+
+def test_night_of_invalid_experiments_names_their_error_once_and_claims_no_result(tmp_path):
+    path, night = tmp_path / "campaign.toml", tmp_path / "night"
+    entry = {"file": "missing.toml", "sweep": {"seed": "1-5"}}
+    path.write_text(tomli_w.dumps({"runtime": "sim", "experiments": [entry]}))
+    result = run_gact("campaign", path, "-o", night, exit_status=2)
+    for output in (result.stdout, result.stderr):
+        [line] = [line for line in output.splitlines() if "missing.toml" in line]
+        assert "seed1 and 4 more: " in line
+    output = run_gact("trend", night, "-o", tmp_path).stdout
+    assert "No regression" not in output
+    assert ": 0 findings, and 5 experiments without a result" in output

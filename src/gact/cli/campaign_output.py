@@ -54,9 +54,8 @@ class TerminalObserver(CampaignObserver):
             f"{escape_line(self._plan.name)}: {remaining_experiment_count} experiments to run, "
             f"{self._finished_count} already finished"
         )
-        for experiment in self._plan.experiments:
-            if experiment.error:
-                self._display.print_line(f"{experiment.id} is invalid: {experiment.error}")
+        for message in _describe_invalid_experiments(self._plan):
+            self._display.print_line(message)
 
     def handle_progress(self, progress: CampaignProgress) -> None:
         label = f"{self._finished_count}/{self._valid_count} finished"
@@ -113,8 +112,8 @@ def print_summary(outcome_set: OutcomeSet) -> None:
         lines.append(f"  {dimension}: {', '.join(_format_counts(getattr(summary, dimension)))}")
     if summary.replicate_count:
         lines.append(f"  replicate pairs: {summary.replicate_count}")
-    errors = [f"{experiment_id}: {error}" for experiment_id, error in summary.errors.items()]
-    errors += [f"{name}: advisor: {message}" for name, message in summary.advisor_failures.items()]
+    errors = _group_errors(summary.errors)
+    errors += _group_errors({key: f"advisor: {x}" for key, x in summary.advisor_failures.items()})
     _print_lines(lines)
     _print_errors(errors[:_MAX_ROW_COUNT])
 
@@ -153,7 +152,7 @@ def execute_dry_run(
             replay = "yes" if experiment.is_replayed else ""
             rows.append([experiment.id, experiment.runtime, *size, *advice, replay])
     _print_table(rows)
-    _print_errors(f"{item.id} is invalid: {item.error}" for item in plan.experiments if item.error)
+    _print_errors(_describe_invalid_experiments(plan))
     jobs, failures = try_advisors(jobs, worker_count, ray_address is not None, plan.experiments)
     _print_errors(f"{job_id} would fail: {item.message}" for job_id, item in failures.items())
     _print_estimates(plan, jobs, directory, worker_count, ray_address)
@@ -221,6 +220,22 @@ def _format_row(outcome: ExperimentOutcome, verdict: Verdict) -> list[str]:
         *(getattr(verdict, dimension) for dimension in DIMENSIONS),
         f"FAILED: {' '.join(failed_promises)}" if failed_promises else f"{passed_count} pass",
         f"{verdict.advised.advised_mode_fraction:.0%}",
+    ]
+
+
+def _describe_invalid_experiments(plan: CampaignPlan) -> list[str]:
+    errors = {item.id: item.error for item in plan.experiments if item.error}
+    return [f"invalid: {message}" for message in _group_errors(errors)]
+
+
+def _group_errors(errors: dict[str, str]) -> list[str]:
+    """Return each distinct error once, with the first experiment id that has it."""
+    ids_by_error: dict[str, list[str]] = {}
+    for experiment_id, error in errors.items():
+        ids_by_error.setdefault(error, []).append(experiment_id)
+    return [
+        f"{first_id}{f' and {len(other_ids)} more' if other_ids else ''}: {error}"
+        for error, (first_id, *other_ids) in ids_by_error.items()
     ]
 
 

@@ -23,7 +23,7 @@ def show_trend(
     from gact.cli.gate import apply_regression_gate, print_changes
     from gact.series.gate import REGRESSION, parse_conditions
     from gact.series.trend import compute_trend
-    from gact.series.trend_page import describe_trend, write_trend
+    from gact.series.trend_page import describe_night, describe_trend, write_trend
 
     conditions = parse_conditions(fail_on, [REGRESSION])
     trend = compute_trend(directories)
@@ -33,7 +33,7 @@ def show_trend(
         if night is latest or night.regressions:
             versions = ", ".join(night.summary.model_versions)
             title = f"{night.name}, {night.date}{versions and f', model {versions}'}"
-            print(escape_line(title + (":" if night.changes else ": no change")))
+            print(escape_line(f"{title}: {describe_night(trend, night)}"))
             print_changes(night.changes if night is latest else night.regressions)
     print(escape_line(f"Trend: {page_path}"))
     if conditions:

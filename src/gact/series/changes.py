@@ -11,6 +11,7 @@ from gact.report.effect_changes import MIN_RELATIVE_CHANGE
 from gact.report.effect_text import format_effect_value
 from gact.series.nights import STATUS_ORDER, NightEffect, NightFinding, NightSummary
 from gact.verdict.confirmation import compute_mean_bounds
+from gact.verdict.results import RARELY_ADVISED_FRACTION
 
 FALSE_REGRESSION_PROBABILITY = 0.01  # of one night; it is divided among its tests
 _FAILED_STATUSES = STATUS_ORDER[:3]
@@ -82,6 +83,10 @@ def _compare_statuses(earlier: NightFinding, finding: NightFinding) -> Iterator[
             is_worse = STATUS_ORDER.index(status) < STATUS_ORDER.index(old_status)
             description = f"{dimension} went from {old_status} to {status}"
             yield Change(finding, description, is_worse and status in _FAILED_STATUSES)
+    fractions = earlier.advised_mode_fraction, finding.advised_mode_fraction
+    if min(fractions) < RARELY_ADVISED_FRACTION <= max(fractions):
+        percentages = " to ".join(f"{fraction:.0%}" for fraction in fractions)
+        yield Change(finding, f"the time in advised mode went from {percentages}")
 
 
 def _compare_effects(

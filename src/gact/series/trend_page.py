@@ -11,7 +11,7 @@ from gact.report.effect_text import format_effect_value, format_effect_values
 from gact.report.formatting import format_bound, format_count
 from gact.report.templating import create_template_environment
 from gact.series.nights import NightEffect
-from gact.series.trend import Series, Trend, build_trend_table
+from gact.series.trend import Night, Series, Trend, build_trend_table
 
 PAGE_FILE = "trend.html"
 TABLE_FILE = "trend.csv"
@@ -53,12 +53,23 @@ def write_trend(trend: Trend, output_directory: Path) -> Path:
 def describe_trend(trend: Trend) -> str:
     nights = format_count(len(trend.nights), "night")
     regressed = [night for night in trend.nights if night.regressions]
+    if len(trend.nights) == 1:
+        return "One night, with no earlier one to compare it with."
     if not regressed:
         return f"No regression in {nights}."
     night = regressed[-1]
     findings = format_count(len(night.regressed_names), "finding")
     others = f", and others in {format_count(len(regressed) - 1, 'earlier night')}"
     return f"{findings} regressed in {night.name}{others * (len(regressed) > 1)}, of {nights}."
+
+
+def describe_night(trend: Trend, night: Night) -> str:
+    if night is trend.nights[0]:
+        text = format_count(len(night.summary.findings), "finding")
+    else:
+        text = format_count(len(night.changes), "change") if night.changes else "no change"
+    count = night.summary.unfinished_count
+    return f"{text}, and {format_count(count, 'experiment')} without a result" if count else text
 
 
 def _describe_effect(metric: PooledMetric, effect: NightEffect) -> str:
