@@ -56,23 +56,51 @@ def test_pages_that_the_code_cites_exist():
     assert "docs/reference/promises.md" in cited_pages
 
 
-def test_tutorial_commands_give_the_described_results(tmp_path):
-    page = (ROOT / "docs/guide/tutorial.md").read_text("utf-8")
-    script = "".join(re.findall(r"```sh\n(.*?)```", page, re.DOTALL))
+def list_code_blocks(guide, language):
+    page = (ROOT / f"docs/guide/{guide}.md").read_text("utf-8")
+    return re.findall(rf"```{language}\n(.*?)```", page, re.DOTALL)
+
+
+def run_script(script, directory):
     search_path = f"{Path(sys.executable).parent}{os.pathsep}{os.environ['PATH']}"
-    result = subprocess.run(
+    return subprocess.run(
         ["bash", "-ec", script],
-        cwd=tmp_path,
+        cwd=directory,
         env=os.environ | {"PATH": search_path},
         capture_output=True,
         text=True,
     )
+
+
+def test_nightly_script_rejects_a_batched_model_whose_hints_become_illegal(tmp_path):
+    model = list_code_blocks("advisors", "python")[1]
+    experiment = "duration_s = 15\nload.rate_per_s = 100\n"
+    files = {
+        "model.py": model,
+        "model.toml": experiment + list_code_blocks("advisors", "toml")[1],
+        "night.toml": list_code_blocks("nights", "toml")[0].replace('"1-5"', "[1]"),
+        "nightly.sh": list_code_blocks("nights", "sh")[0],
+    }
+    for name, content in files.items():
+        (tmp_path / name).write_text(content)
+    [command] = re.findall(r"`(python -c .*)`", read_prose(ROOT / "docs/guide/advisors.md"))
+    result = run_script(f"{command}; sh nightly.sh first", tmp_path)
+    assert result.returncode == 0, result.stderr
+    (tmp_path / "model.py").write_text(model.replace("1.5 +", "100 +"))
+    result = run_script("sh nightly.sh second", tmp_path)
+    assert result.returncode == 1 and "untested" in result.stderr
+    assert re.search(r"the time in advised mode went from \d+% to 0%", result.stdout)
+    assert (tmp_path / "trend/trend.html").exists()
+
+
+def test_tutorial_commands_give_the_described_results(tmp_path):
+    result = run_script("".join(list_code_blocks("tutorial", "sh")), tmp_path)
     assert result.returncode == 0, result.stderr
 
     def read_json(path):
         return msgspec.json.decode((tmp_path / path).read_bytes())
 
-    for expected_output in re.findall(r"```text\n(.*?)```", page, re.DOTALL):
+    for expected_output in list_code_blocks("tutorial", "text"):
         assert expected_output in result.stdout
     assert "batch-below-load" in result.stdout
     assert read_json("guarded/verdict.json")["liveness"] == "unharmed"
