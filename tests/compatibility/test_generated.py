@@ -63,6 +63,8 @@ def test_results_campaigns_and_clusters_keep_the_behavior_of_their_release(tmp_p
     assert [spec.network.congestion_control for spec in specs] == ["none"] * 3
     assert ExperimentSpec().cluster.leader_schedule == "reputation"
     assert [spec.cluster.leader_schedule for spec in specs] == ["round-robin"] * 3
+    assert ExperimentSpec().hardware.cpu.parallel_verify_speedup > 1
+    assert [spec.hardware.cpu.parallel_verify_speedup for spec in specs] == [1] * 3
 
 
 def test_decoding_a_specification_runs_no_validation():

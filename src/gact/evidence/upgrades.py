@@ -43,6 +43,7 @@ ADDED_KEYS = (
     AddedKey("advisor.max_batch_size", None),
     AddedKey("advisor.is_repeatable", None),
     AddedKey("network.congestion_control", "none"),
+    AddedKey("hardware.cpu.parallel_verify_speedup", 1.0),
 )
 
 
