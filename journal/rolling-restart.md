@@ -107,3 +107,21 @@ Only a node's own restart triggers rule 6, for the two views that the progress d
 
 In the gap of 17.1 s, three leaders were down before anyone could suspect them. Each such leader costs one cycle of 4 s, and a fifth of the leaders are down. A leader could resign as soon as its votes and
 the notices form a quorum, but f false notices would then end the views of correct leaders. The mean latency during the ten passes is still 42 to 49 s at 20,000 commands/s, and 4 to 5 s at 2,000.
+
+## Why the gap is 12 or 16 s
+
+Seeds 941 to 946 have longest gaps of 12.1, 16.2, 11.7, 11.9, 15.8 and 15.6 s (692fc0cb): three or four cycles of 4 s. A timeline of each view shows the cause. While one group is
+down, the previous one abstains in two views. The first ends by a timeout after 2.2 s. The second ends when the next group returns and sends its notices, after 3.6 s. That leaves
+0.3 s until a further group goes down, and a commit needs two rounds of at least 0.2 s. Only about every other cycle has a longer interval, and a dead leader or a large block wastes it.
+Seed 942 commits 97 blocks in the 198 s, or 12,100 commands/s, which explains the mean latency of 37 to 47 s.
+
+The first block after a TC took 0.5 to 1.3 s on cold connections, so we expected empty blocks to commit the certified ones in time. Neither form was kept.
+
+| The first two blocks of a view are empty if | Longest gap, s | Mean latency, s |
+|---|---|---|
+| Never | 12.1, 16.2, 11.7, 11.9, 15.8, 15.6 | 37 to 47 |
+| An earlier view's block after a TC has commands, and is uncommitted | 11.9, 12.2, 26.8, 18.4, 12.1, 15.0 | 26 to 53 |
+| A TC entered the view, and commands have been uncommitted for over a view | 11.2, 16.0, 11.3, 10.5, 8.7, 15.6 | 45 to 56 |
+
+Two empty rounds do not fit into 0.3 s either. The second blocked view would have to end at once, on the evidence that the missing nodes were silent throughout the first. That
+needs a new proof that f false notices end no correct leader's view, and was not built.

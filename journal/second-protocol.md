@@ -45,6 +45,30 @@ The rules follow the authors' summary at simplex.blog and the description in TON
   forfeits the committed rounds that are over eight rounds old, so the states merge again. Forfeiting uncommitted ones
   halted the cluster: at a round interval of 10 ms, each query for a skipped round's finalize vote came too late.
 
+## Comparison with the published rules
+
+A model that wrote none of the code compared it with the protocol's five steps. **The paper's own text was not available.** The sources were the authors' description from
+simplex.blog, as the README of `Steve973/simplex-consensus-protocol` reproduces it, with Chan's answers to questions; and another implementation's table of quotations from
+the paper's section 2, which also states Lemmas 3.2 to 3.6. The two agree. The paper's proofs were not read.
+
+| Published rule | Here | Consequence |
+|---|---|---|
+| A quorum is 2n/3 | floor((n + f)/2) + 1 | Two quorums share f + 1 nodes for every n. |
+| The leader of iteration h is a hash of h | A seeded permutation, a substitute, or an elected nominee | The published expected latency does not apply. The progress deadline has its own proof. |
+| The leader extends any notarized chain, with a dummy block for each skipped iteration | It extends a QC at least as high as each that the entry TC reports | Stricter: a QC that a timeout reports is never skipped. |
+| Vote for the first valid proposal only | The same, and not after a timeout | Stricter: the published rules allow that vote. |
+| After 3Δ, vote for the dummy block | A timeout, after an adaptive time; or at once on a signal certificate or the leader's abstention | Agreement does not depend on when a timer fires. |
+| On a notarized chain of length h, enter h + 1 and send the chain to all | Only the leader broadcasts the QC. A lagging node gets it from a header or a collector, and fetches the blocks. | Nodes do not enter a round within δ of each other (Lemma 3.4). |
+| Then send `finalize h`, unless the timer has fired | The same after a QC, with the block's digest, after a sync; also later, on a query. None after a TC. | A round with a TC can get no commit QC anyway (Lemma 3.3). |
+| Commit on 2n/3 finalize messages and the notarized chain | The same, as one aggregate from the leader | 5δ instead of 3δ (Lemma 3.5). |
+| No crashes | Each vote follows a sync, and a restarted node forfeits the rounds in which it abstains | |
+
+Consistency rests on two lemmas, and the code keeps both. *One block per round gets a QC* (3.2), because `sign_vote` raises `voted_round`. *No round has both a commit QC and
+a TC* (3.3): a timeout raises `forfeited_round`, which a restart restores from `voted_round`, and a finalize vote follows a synced entry into a later round. The signing record
+has `entered_round`, so it also reveals a rollback to just before that sync. That matters for the round's leader, whose voted and proposed rounds do not change there.
+The step from these lemmas to consistency differs, and is the induction under "Skipped rounds"; `merge_certificates` supplies its premise that a TC counts only with a QC as high
+as those that it reports. The comparison found no defect. The protocol is Simplex's commit rule on Jolteon's view change, so its latencies are not those of the published one.
+
 ## Results
 
 The night's scenarios at 150 nodes, with every time divided by 10, one seed and no forks, at df551758. No promise failed, and every
