@@ -12,7 +12,7 @@ class Deployment:
     """`python` is the interpreter whose installation of gact runs the nodes and the clients."""
 
     def __init__(self, directory, host_count=1, python=sys.executable):
-        self.python = python
+        self.python = self.first_python = python
         self.directory = directory  # the clients', and also the host's if there is only one
         self.host_directories = {
             address: directory.with_name(address) if host_count > 1 else directory
@@ -49,6 +49,11 @@ class Deployment:
                 for address in self.host_directories
             }
         return {address: future.result() for address, future in futures.items()}
+
+    def read_first_version(self):
+        """Return (major, minor) of the release that created the cluster."""
+        version = run_gact("--version", python=self.first_python).stdout.split()[-1]
+        return tuple(map(int, version.split(".")[:2]))
 
     def read_status(self):
         """Return the rows of `gact cluster status`, each with its host's address."""

@@ -76,8 +76,8 @@ class Operator(FaultInjector):
     def recover_halted_cluster(self):
         """The fewest disks survive of which one must hold each acknowledged command."""
         self._lose_disks(self._quorum - 1)
-        for result in self._deployment.run_on_all_hosts("up", allowed_statuses=(2, 3)).values():
-            # An epoch of an earlier release may be refused at once instead of halting.
+        statuses = (2, 3) if self._may_refuse_epoch() else (3,)
+        for result in self._deployment.run_on_all_hosts("up", allowed_statuses=statuses).values():
             is_refused = "version 0.2.0 or earlier began this epoch" in result.stderr
             assert result.returncode == (2 if is_refused else 3), result.stderr
         self._deployment.run_on_all_hosts("down")
@@ -112,6 +112,12 @@ class Operator(FaultInjector):
     @property
     def _quorum(self):
         return (len(self._nodes) + self._f) // 2 + 1
+
+    def _may_refuse_epoch(self):
+        """On one host, `up` may refuse an epoch that 0.2.0 or earlier began, instead of halting."""
+        is_first_epoch = not any(self._directory.glob("epochs/*"))
+        is_one_host = len(self._deployment.host_directories) == 1
+        return is_first_epoch and is_one_host and self._deployment.read_first_version() < (0, 3)
 
     def _switch_release(self):
         for directory in self._deployment.host_directories.values():

@@ -81,8 +81,9 @@ def _read_sent_hints(directory, spec):
     return _read_advisor_log(directory, "hint") if spec["advisor"]["kind"] == "command" else None
 
 
-def _read_previous_rows(directories, python):
-    copies = list(map(get_previous_directory, directories))
+def _read_previous_rows(deployment):
+    copies = list(map(get_previous_directory, deployment.host_directories.values()))
+    python = deployment.first_python
     return {
         command: [row for copy in copies for row in read_rows(command, copy, python)]
         for command in ("log", "trace")
@@ -104,7 +105,6 @@ def check_sandbox(probes):
 
 def _audit_standing_cluster(scenario, spec_path, deployment, seed):
     directory, record_directory = deployment.directory, spec_path.with_name("record")
-    first_python = deployment.python
     load = scenario.rate_per_s, scenario.read_fraction, scenario.value_bytes
     try:
         deployment.create_cluster(spec_path)
@@ -128,7 +128,7 @@ def _audit_standing_cluster(scenario, spec_path, deployment, seed):
     directories = deployment.host_directories.values()
     spec = read_specification(next(iter(directories)))  # an upgrade adds keys
     sent_hints = _read_sent_hints(directory, spec)
-    previous_rows = _read_previous_rows(directories, first_python) if scenario.is_upgrade else None
+    previous_rows = _read_previous_rows(deployment) if scenario.is_upgrade else None
     results, figures = evaluate_nodes(directories, spec, sent_hints, previous_rows)
     client_results, client_figures = evaluate_clients(
         history, spec, figures["committed_count"], injector.max_outage_s
