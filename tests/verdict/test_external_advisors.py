@@ -74,7 +74,6 @@ def test_later_trials_run_the_copy_of_the_advisor_that_the_first_run_used(tmp_pa
     assert (bool(later_forks), verdict.replicate_count > 0) == (has_forks, not has_forks)
     assert verdict.liveness == "harmed" and len(gap.pairs) >= max(len(later_forks), 1)
     assert min(x.advised for x in gap.pairs) > 6000  # 2,000 with the edited model
-    assert all(pair.advised > 6000 for pair in gap.pairs)
 
 
 def test_advice_for_a_fixed_time_is_harm_although_the_delayed_forks_miss_it(tmp_path):
