@@ -36,3 +36,8 @@ against control. In every case at least one larger size was invalid, because its
 | A batch limit below the load, no guard; p99.9 | 31 nodes, 200 s | 4 nodes, 40 s | 46,467 : 825 | 47,216 : 1,037 | `confirmed` | 274 s |
 | Silent nodes are nominated, full guard; stall time | 1,000 nodes, 200 s | 10 nodes, 28 s | 4,520 : 2,436 | 5,568 : 3,063 | `confirmed` | 114 s |
 | A timeout of 600 ms with modelled fsyncs of 250 ms; violations of `progress` | 16 nodes, 100 s | 7 nodes, 102 s | 1 : 0 | 0 : 0 | `rejected` | 178 s |
+
+With the default sizing, at a load of 75 to 110, a timeout of 6 s at a leader's crash among 150 nodes was `confirmed` in 195 s, on 28 live nodes. The pairs of 150 and
+67 nodes were invalid, because their nodes waited for a core. The sizing counts the host's cores, not its idle ones.
+
+A second confirmation used to delete the first one's runs, even if one had failed a promise, and `gact campaign --confirm` then exited with 0. Such runs are now kept.
