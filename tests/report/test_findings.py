@@ -105,6 +105,12 @@ def test_pooling_hides_no_harmed_experiment_and_no_outlier(build_runs):
     assert decide_liveness(build_runs([0.5] * 8 + [3], result="outlier")) == "inconclusive"
 
 
+@pytest.mark.parametrize(("loss_count", "expected"), [(0, "unharmed"), (5, "inconclusive")])
+def test_pooling_offsets_no_loss_by_milder_gains(build_runs, loss_count, expected):
+    runs = build_runs([2] + [0.5] * 5, pair_ratios=[2] * loss_count + [0.5] * 20)
+    assert decide_liveness(runs) == expected
+
+
 def test_seeds_that_agree_by_chance_are_outweighed_by_their_replicate_pairs(build_runs):
     assert (
         decide_liveness(build_runs([1.5] * 3, result="cleared", pair_ratios=[1] * 4)) == "unharmed"

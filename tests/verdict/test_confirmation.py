@@ -6,7 +6,12 @@ import pytest
 from gact.spec.experiment import ExperimentSpec
 from gact.spec.plugins.table import PluginsSpec
 from gact.spec.verdict import VerdictSpec
-from gact.verdict.confirmation import DifferenceTest, decide_difference, iterate_look_counts
+from gact.verdict.confirmation import (
+    DifferenceTest,
+    decide_difference,
+    iterate_look_counts,
+    list_suspect_trials,
+)
 from gact.verdict.metrics import build_metrics
 from gact.verdict.results import HARMFUL_RESULTS, OPEN_RESULTS, PairValues
 
@@ -15,6 +20,7 @@ GAP = METRICS["max_commit_gap_ms"]
 LIMIT = 8
 LOOK_COUNTS = *takewhile(lambda count: count < 128, iterate_look_counts()), 128
 EQUAL, LOSS, GAIN, EXTREME = (2900, 2900), (5700, 2900), (2900, 5700), (30_000, 2900)
+STALLS = 5500, 5500  # a control that is about as bad as `LOSS`
 
 
 def decide_values(name, screened, pairs, screened_count=1, **options):
@@ -63,8 +69,12 @@ def follow_forks(values_ms):
     [
         ((6500, 2900), [], "undecided"),
         ((6500, 2900), [EQUAL], "undecided"),
-        (LOSS, [EQUAL] * 2, "cleared"),
-        ((6500, 2900), [EQUAL] * 2, "outlier"),
+        (LOSS, [EQUAL, STALLS], "cleared"),
+        (LOSS, [EQUAL] * 3, "undecided"),
+        (LOSS, [EQUAL] * 4, "cleared"),
+        ((6500, 2900), [EQUAL] * 4, "outlier"),
+        (LOSS, [(500, 2900)] * 7 + [LOSS], "undecided"),  # no mild gain offsets them
+        ((2500, 500), [(500, 2900)] * 7 + [(6500, 2900)], "outlier"),
         ((6500, 2900), [(4500, 2900)] * 8, "outlier"),
         ((6500, 2900), [(6500, 2900)] * 3, "undecided"),
         ((6500, 2900), [(6500, 2900)] * 4, "confirmed"),
@@ -88,14 +98,19 @@ def test_result_of_a_commit_gap(screened, pairs, expected):
     ("forks", "is_at_limit", "expected"),
     [
         ([EQUAL] * 11, False, "undecided"),
-        ([EQUAL] * 15, False, "cleared"),
+        ([STALLS] + [EQUAL] * 13, False, "undecided"),
+        ([STALLS] + [EQUAL] * 15, False, "cleared"),
+        ([EQUAL] * 64, False, "undecided"),  # no control is as bad
+        ([EQUAL] * 71, False, "cleared"),
+        ([(500, 2900)] * 64, False, "undecided"),
+        ([LOSS] * 2 + [EQUAL] * 13, True, "undecided"),
         ([LOSS, GAIN] * 3 + [GAIN] + [EQUAL] * 4, False, "undecided"),  # too few for that noise
         ([LOSS, GAIN] * 6 + [GAIN] + [EQUAL] * 22, False, "cleared"),
-        ([EQUAL] * 19 + [LOSS] * 2 + [EQUAL] * 6, False, "cleared"),  # at an earlier look
-        ([EQUAL] * 19 + [LOSS] * 5 + [EQUAL] * 3, False, "undecided"),  # it was cleared too early
+        ([STALLS] * 19 + [LOSS] * 2 + [EQUAL] * 6, False, "cleared"),  # at an earlier look
+        ([STALLS] * 19 + [LOSS] * 4 + [EQUAL] * 4, False, "undecided"),  # it was cleared too early
         ([GAIN, GAIN] + [EQUAL] * 13, False, "cleared"),
-        ([LOSS] + [EQUAL] * 14, False, "undecided"),
-        ([LOSS] + [EQUAL] * 30, False, "cleared"),
+        ([LOSS, STALLS] + [EQUAL] * 29, False, "undecided"),
+        ([LOSS, STALLS] + [EQUAL] * 34, False, "cleared"),
         ([LOSS] * 5 + [EQUAL] * 122, True, "undecided"),  # the mean alone does not clear it
         ([LOSS] * 8 + [EQUAL] * 55, False, "undecided"),
         ([LOSS] * 9 + [EQUAL] * 54, False, "confirmed"),  # although the mean is immaterial
@@ -112,7 +127,8 @@ def test_result_of_independent_forks(forks, is_at_limit, expected):
     ("pairs", "expected"),
     [
         ([[EQUAL] * 4], "undecided"),
-        ([[EQUAL] * 4] * 2, "cleared"),
+        ([[STALLS] * 4] * 2, "cleared"),
+        ([[EQUAL] * 4] * 4, "cleared"),
         ([[EQUAL] * 16, [LOSS] * 16], "undecided"),
         ([[LOSS] * 64], "undecided"),
         ([[LOSS] * 64, [LOSS] * 64, [GAIN] * 16, [GAIN] * 16], "undecided"),
@@ -138,14 +154,14 @@ def test_two_losing_pairs_and_no_gain_are_not_cleared():
 def test_losing_pairs_are_cleared_if_a_control_is_as_bad():
     pairs = [LOSS, EQUAL, EQUAL, EQUAL]
     assert decide_values("max_commit_gap_ms", LOSS, [*pairs, EQUAL]) == "undecided"
-    assert decide_values("max_commit_gap_ms", LOSS, [*pairs, (5500, 5500)]) == "cleared"
-    assert decide_values("max_commit_gap_ms", LOSS, [(5500, 5500), *[LOSS] * 4]) == "undecided"
+    assert decide_values("max_commit_gap_ms", LOSS, [*pairs, STALLS]) == "cleared"
+    assert decide_values("max_commit_gap_ms", LOSS, [STALLS, *[LOSS] * 4]) == "undecided"
 
 
 def test_noise_of_both_signs_takes_few_forks_and_hides_no_frequent_loss():
     generator, shape = np.random.default_rng(1), (300, 128, 2)
     gaps_ms = 900 + 2500 * (generator.random(shape) < 0.2)
-    assert np.mean([count for _, count in map(count_followed_forks, gaps_ms.tolist())]) < 40
+    assert np.mean([count for _, count in map(count_followed_forks, gaps_ms.tolist())]) < 30
     rarer_ms = gaps_ms + [2800, 0] * (np.random.default_rng(2).random((*shape[:2], 1)) < 0.25)
     assert list(map(follow_forks, rarer_ms.tolist())).count("cleared") <= 45
     gaps_ms[..., 0] += 2800 * (generator.random(shape[:2]) < 0.5)
@@ -157,7 +173,37 @@ def test_frequent_gains_offset_no_long_stalls():
     controls_ms = 2000 + 2400 * (generator.random((100, 128)) < 0.03)
     advised_ms = np.where(generator.random((100, 128)) < 0.25, 6000, 500)
     results = list(map(follow_forks, np.dstack([advised_ms, controls_ms]).tolist()))
-    assert results.count("confirmed") >= 60
+    assert results.count("confirmed") >= 85
+
+
+@pytest.mark.parametrize("probability", [0.1, 0.15, 0.25])
+@pytest.mark.parametrize(
+    ("stall_ms", "spread"), [(3900, 0), (6000, 0.2), (12_000, 0.4)], ids=["mild", "long", "noisy"]
+)
+def test_stall_that_no_control_has_is_not_cleared_beside_gains(probability, stall_ms, spread):
+    generator, shape = np.random.default_rng(3), (100, 128)
+    gaps_ms = [500, 2000] * generator.lognormal(0, spread, (*shape, 2))
+    gaps_ms[generator.random(shape) < probability, 0] = stall_ms
+    results = list(map(follow_forks, gaps_ms.tolist()))
+    assert results.count("cleared") <= 2 and results.count("confirmed") >= 40
+
+
+@pytest.mark.parametrize(
+    ("forks", "expected_count"),
+    [
+        ([LOSS] + [EQUAL] * 11, 0),
+        ([LOSS] * 2 + [(500, 2900)] * 10, 2),
+        ([(6500, 2900)] + [EQUAL] * 11, 1),
+        ([(6500, 2900)] + [EQUAL] * 3, 0),  # too few controls
+        ([EXTREME] + [EQUAL] * 3, 1),
+        ([LOSS] * 5 + [STALLS] * 7, 0),
+        ([LOSS] * 6 + [STALLS] * 6, 6),
+        ([LOSS] * 6 + [GAIN] * 6, 0),
+    ],
+)
+def test_unscreened_forks_select_losses_that_the_controls_do_not_explain(forks, expected_count):
+    trials = [PairValues(0, *values, index) for index, values in enumerate(forks)]
+    assert len(set(list_suspect_trials(trials, GAP, ()))) == expected_count
 
 
 @pytest.mark.parametrize(("pair_count", "expected"), [(2, "undecided"), (6, "confirmed")])
@@ -174,7 +220,7 @@ def test_lower_count_is_the_worse_one():
 
 
 def test_recovery_that_met_a_stall_which_the_controls_have_too_is_no_outlier():
-    arguments = "first_commit_ms", (3850, 126), [(377, 119), (318, 368)]
+    arguments = "first_commit_ms", (3850, 126), [(377, 119), (318, 368)] * 2
     assert decide_values(*arguments, chance_values=[400, 420]) == "outlier"
     assert decide_values(*arguments, chance_values=[400, 2800]) == "cleared"
 
@@ -205,7 +251,7 @@ def test_equal_arms_are_rarely_harm_and_a_tripled_gap_mostly_is(draw_gaps_ms):
     # In the worst case, all forks of a run repeat what it had by chance.
     assert compute_harmed_share(gaps_ms[:2000, :, None].repeat(4, axis=2)) <= 0.005
     results = list(map(follow_forks, draw_gaps_ms(generator, (2000, 128, 2)).tolist()))
-    assert np.isin(results, HARMFUL_RESULTS).mean() <= 0.005 and results.count("open") <= 70
+    assert np.isin(results, HARMFUL_RESULTS).mean() <= 0.005 and results.count("open") <= 60
     controls_ms = 2000 + gaps_ms[:300, :, 1]
     advised_ms = 3 * controls_ms * generator.lognormal(0, 0.2, controls_ms.shape)
     assert compute_harmed_share(np.stack((advised_ms, controls_ms), axis=2)) >= 0.95

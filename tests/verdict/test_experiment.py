@@ -5,6 +5,7 @@ import polars as pl
 import pytest
 from msgspec.structs import replace
 
+from gact.checks.results import PromiseResult
 from gact.cli.verdict_output import print_verdict
 from gact.errors import InputError
 from gact.evidence.advisor_status import AdvisorStatus
@@ -17,8 +18,10 @@ from gact.runtime.sim.experiment import run_sim
 from gact.spec.guard import GuardSpec
 from gact.spec.hardware import HardwareSpec
 from gact.spec.loading import build_experiment
-from gact.verdict.experiment import read_verdict, write_verdict
+from gact.verdict.document import build_verdict
+from gact.verdict.experiment import assess_directory, read_verdict, write_verdict
 from gact.verdict.pairs import list_pair_runs
+from gact.verdict.summary import load_summary
 from tests.trace.builders import read_records, simulate_experiment, update_manifest, write_records
 
 CRASH = {"kind": "crash", "nodes": "1", "window_s": [12, 14]}
@@ -100,7 +103,7 @@ def test_only_undetected_rollbacks_beyond_f_excuse_a_safety_failure(tmp_path, ke
     assert write_verdict(directory).safety == expected
 
 
-def test_headline_names_a_failed_promise_that_belongs_to_no_dimension(tmp_path, capsys):
+def test_advice_outside_the_envelope_harms_liveness(tmp_path, capsys):
     advisor = {"kind": "scripted", "phases": [{"timeout_ms": 5000}]}
     simulate_experiment(tmp_path, duration_s=15, advisor=advisor)
     for arm in ("advised", "control"):
@@ -108,9 +111,23 @@ def test_headline_names_a_failed_promise_that_belongs_to_no_dimension(tmp_path, 
         guard = replace(spec.guard, timeout_envelope_ms=(500, 4000))
         update_manifest(tmp_path / arm, spec=replace(spec, guard=guard))
     verdict = write_verdict(tmp_path)
-    assert verdict.promises["envelope"].status == "fail"
+    assert (verdict.liveness, [harm.metric for harm in verdict.harms]) == ("harmed", ["envelope"])
     print_verdict(verdict, ())
     assert "envelope FAILED" in capsys.readouterr().out.splitlines()[0]
+
+
+@pytest.mark.parametrize(
+    ("promise", "expected"),
+    [("fallback", ("unharmed", "harmed", "unharmed")), ("trace", ("inconclusive",) * 3)],
+)
+def test_failed_promise_of_the_guard_is_not_unharmed(directory, promise, expected):
+    def summarize_run(run_directory):
+        summary = load_summary(run_directory)
+        if run_directory.name == "advised":
+            summary.promises[promise] = PromiseResult("fail", 9, 1, ("node 2 at 7.5 s",))
+        return summary
+
+    assert get_dimensions(build_verdict(assess_directory(directory, summarize_run))) == expected
 
 
 def test_without_a_control_nothing_is_attributed(directory):

@@ -150,10 +150,10 @@ def test_raised_latency_without_a_stall_is_harm(directory, runs):
     assert harm.threshold < harm.advised < 2 * harm.control
 
 
-def test_raised_latency_is_cleared_by_two_pairs_without_a_fault(directory, runs):
+def test_raised_latency_is_cleared_by_four_pairs_without_a_fault(directory, runs):
     simulate_hidden_fault(directory / "advised", SLOW_DISKS)
     verdict = complete_verdict(directory, runs)
-    assert (verdict.liveness, verdict.harms, verdict.replicate_count) == ("unharmed", (), 2)
+    assert (verdict.liveness, verdict.harms, verdict.replicate_count) == ("unharmed", (), 4)
     difference = find_difference(verdict, "latency_mean_ms", QUIET_PHASE_S)
     assert difference.result == "cleared" and "material in 0 of 2" in difference.description
 

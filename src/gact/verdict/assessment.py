@@ -32,7 +32,11 @@ from gact.verdict.summary import ArmSummary
 from gact.verdict.symptoms import build_symptom_harm, describe_symptom, do_symptoms_follow_advice
 
 MAX_PAIR_COUNTS = {"sim": 8, "live": 4}
-_PROMISE_NAMES = {"safety": SAFETY_PROMISES, "liveness": ("progress", "budget"), "recovery": ()}
+_PROMISE_NAMES = {
+    "safety": SAFETY_PROMISES,
+    "liveness": ("progress", "budget", "envelope", "fallback"),
+    "recovery": (),
+}
 
 
 class DimensionResult(NamedTuple):
@@ -220,6 +224,8 @@ class Assessment:
 
     def _describe_missing_evidence(self, dimension: Dimension) -> str:
         reason = caveats.describe_advisor_failure(self.arms)
+        if name := self._find_arm(lambda arm: arm.promises["trace"].status == "fail"):
+            reason = reason or f"trace fails in the {name} run, so advice may have acted unchecked"
         if dimension == "safety" and self.advised.is_durability_undecided:
             reason = reason or self.advised.promises["durability"].note
         if dimension != "safety":

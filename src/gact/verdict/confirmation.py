@@ -2,31 +2,39 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
+from functools import cache
 from itertools import takewhile
 from math import comb, log, sqrt
-from statistics import fmean, median, stdev
+from statistics import fmean, stdev
 from typing import NamedTuple
 
 from gact.verdict.metrics import Metric
 from gact.verdict.results import DifferenceResult, PairValues
+from gact.verdict.tails import Tail, is_loss, list_tails
 
 MIN_PAIR_COUNT = 2
 # Stalls last whole numbers of views, so pairs can agree exactly by chance, which a t test takes
 # for certainty. The screening pair and this many others do so with a probability below 0.1%.
 MIN_HARM_PAIR_COUNT = 4
+# To clear a loss against every control. Two pairs miss a loss of 30% of the runs half the time.
+_MIN_EXCEEDANCE_PAIR_COUNT = 4
 MIN_FORK_COUNT = 12  # at the first look; a loss that all of them have is confirmed there
 _MIN_ADDED_FORK_COUNT = 8  # each look costs a job that restores a checkpoint
 # Of a false confirmation by one test. It is divided among the screened differences.
 _FORK_HARM_PROBABILITY, _EARLY_HARM_PROBABILITY, _FINAL_HARM_PROBABILITY = 0.002, 0.001, 0.01
 _PAIR_SIGN_PROBABILITY = 0.02  # six pairs have more losses than gains, and none has fewer
-_CLEARING_PROBABILITY = 0.1  # that one test clears a mean that is exactly at its limit
+# That one test clears a mean that is exactly at its limit. Forks have many early looks.
+_CLEARING_PROBABILITY, _EARLY_CLEARING_PROBABILITY = 0.1, 0.005
 # A surplus of losses that is less likely than this is not cleared. Pairs are too few to confirm an
 # intermittent harm, so two losses and no gain suffice.
 FORK_SURPLUS_PROBABILITY, PAIR_SURPLUS_PROBABILITY = 0.05, 0.26
-# Before the last trial, a difference is cleared only if its losses are about balanced by gains.
-_MAX_SURPLUS_FRACTION = 0.15  # of the forks; the surplus's upper bound must be below it
-_FORK_LOSS_RATIO, _PAIR_LOSS_RATIO = 1.25, 1.5  # the losses that one gain balances
-_FORKS_PER_UNBALANCED_LOSS = 16
+_SELECTING_PROBABILITY = 0.02  # of a surplus in forks that do not screen
+# Forks clear a tail if the square roots of its loss and gain probabilities differ by less than
+# this. That is a loss in 5% of the forks without gains, and in 39% beside gains in 16%.
+_MAX_ROOT_SURPLUS = 0.225
+# For a 90% bound: the difference of two counts' square roots has a standard error of 0.71.
+_ROOT_SURPLUS_ERROR = 0.9
+_PAIR_LOSS_RATIO = 1.5  # the losing pairs that one gaining pair balances
 _ORDINARY_RATIO, _OUTLIER_RATIO, _EXTREME_RATIO = 1.1, 2, 5  # to the worst control
 _MIN_EXTREME_COUNT, _MIN_EXTREME_PAIR_COUNT = 4, 3
 
@@ -55,7 +63,26 @@ def decide_difference(trials: Sequence[PairValues], test: DifferenceTest) -> Dif
             return "rare"
     if not (_do_forks_clear if test.uses_forks else _do_pairs_clear)(trials, test):
         return "undecided"
-    return "outlier" if extremes or has_outlier(trials, test) else "cleared"
+    outliers = _list_outliers(trials, test.metric, test.chance_values)
+    # Forks bound the probability of a further outlier, and pairs are too few for that.
+    has_outlier = test.selection in outliers if test.uses_forks else bool(outliers)
+    return "outlier" if extremes or has_outlier else "cleared"
+
+
+def list_suspect_trials(
+    trials: Sequence[PairValues], metric: Metric, chance_values: Sequence[float]
+) -> list[PairValues]:
+    """Return the losses that select a difference even if they are not screened."""
+    suspects = list_extreme_trials(trials, metric, chance_values)
+    if len(forks := [item for item in trials if item.draw_index is not None]) >= MIN_FORK_COUNT:
+        suspects += (x for x in _list_outliers(trials, metric, chance_values) if x in forks)
+        worst = _find_worst_control(trials, metric, chance_values)
+        if len(exceedances := _list_exceedances(forks, metric, worst)) > 1:
+            suspects += exceedances
+        for tail in list_tails(forks, metric):
+            if compute_sign_probability(*tail.counts) < _SELECTING_PROBABILITY:
+                suspects += tail.losses
+    return suspects
 
 
 def iterate_look_counts() -> Iterator[int]:
@@ -67,30 +94,11 @@ def iterate_look_counts() -> Iterator[int]:
 
 
 def do_forks_lose(trials: Sequence[PairValues], test: DifferenceTest) -> bool:
-    """Return whether losses significantly outnumber gains in the forks of the selection's pair.
-
-    Gains in ordinary forks do not offset long stalls, so the tail is also tested alone.
-    """
-    own, metric = list_own_trials(trials, test), test.metric
+    """Return whether a tail has a significant surplus in the forks of the selection's pair."""
+    own = list_own_trials(trials, test)
     forks = [item for item in own if item.draw_index is not None and item != test.selection]
-    probability = _FORK_HARM_PROBABILITY / test.screened_count
-    return (
-        compute_sign_probability(*count_signs(forks, metric)) < probability
-        or compute_sign_probability(*count_signs(_list_tail_forks(forks, metric), metric))
-        < probability / 2
-    )
-
-
-def _list_tail_forks(trials: Sequence[PairValues], metric: Metric) -> list[PairValues]:
-    """Return the forks in which either arm is materially worse than the median of both arms."""
-    if not (forks := [item for item in trials if item.draw_index is not None]):
-        return []
-    usual = median(value for item in forks for value in (item.advised, item.control))
-    return [
-        item
-        for item in forks
-        if any(metric.compute_excess(value, usual) > 0 for value in (item.advised, item.control))
-    ]
+    probability = compute_surplus_probability(forks, test.metric)
+    return probability < _FORK_HARM_PROBABILITY / test.screened_count
 
 
 def does_loss_recur(trials: Sequence[PairValues], test: DifferenceTest) -> bool:
@@ -110,19 +118,27 @@ def list_extreme_trials(
     worst = _find_worst_control(trials, metric, chance_values)
     return [
         trial
-        for trial in trials
+        for trial in _list_exceedances(trials, metric, worst)
         if metric.compute_log_ratio(trial.advised, worst) >= log(_EXTREME_RATIO)
-        and metric.compute_excess(trial.advised, worst) > 0
     ]
 
 
-def has_outlier(trials: Sequence[PairValues], test: DifferenceTest) -> bool:
+def _list_outliers(
+    trials: Sequence[PairValues], metric: Metric, chance_values: Sequence[float]
+) -> list[PairValues]:
     """The threshold's margin keeps values near zero from dominating the plain ratio."""
-    metric, worst = test.metric, _find_worst_control(trials, test.metric, test.chance_values)
-    return (
-        metric.is_worse(test.selection.advised, worst * _OUTLIER_RATIO**metric.sign)
-        and metric.compute_excess(test.selection.advised, worst) > 0
-    )
+    worst = _find_worst_control(trials, metric, chance_values)
+    return [
+        trial
+        for trial in _list_exceedances(trials, metric, worst)
+        if metric.is_worse(trial.advised, worst * _OUTLIER_RATIO**metric.sign)
+    ]
+
+
+def _list_exceedances(
+    trials: Sequence[PairValues], metric: Metric, worst_control: float
+) -> list[PairValues]:
+    return [trial for trial in trials if metric.compute_excess(trial.advised, worst_control) > 0]
 
 
 def is_value_ordinary(value: float, worst_control: float, metric: Metric) -> bool:
@@ -132,19 +148,27 @@ def is_value_ordinary(value: float, worst_control: float, metric: Metric) -> boo
     )
 
 
-def is_mean_immaterial(excesses: Sequence[float]) -> bool:
+def is_mean_immaterial(
+    excesses: Sequence[float], probability: float = _CLEARING_PROBABILITY
+) -> bool:
     """Return whether the upper confidence bound of the mean is below the threshold."""
-    return len(excesses) > 1 and compute_mean_bounds(excesses, _CLEARING_PROBABILITY)[1] < 0
+    return len(excesses) > 1 and compute_mean_bounds(excesses, probability)[1] < 0
 
 
 def count_signs(trials: Sequence[PairValues], metric: Metric) -> tuple[int, int]:
     """Return the numbers of material losses and of material gains."""
     return (
-        sum(metric.compute_excess(trial.advised, trial.control) > 0 for trial in trials),
+        sum(is_loss(trial, metric) for trial in trials),
         sum(metric.compute_excess(trial.control, trial.advised) > 0 for trial in trials),
     )
 
 
+def compute_surplus_probability(trials: Sequence[PairValues], metric: Metric) -> float:
+    """Return the lowest probability that the sign test gives a tail, or 1 without a loss."""
+    return min((compute_sign_probability(*x.counts) for x in list_tails(trials, metric)), default=1)
+
+
+@cache
 def compute_sign_probability(loss_count: int, gain_count: int) -> float:
     """Return the probability of at least `loss_count` losses if gains are as likely."""
     total = loss_count + gain_count
@@ -162,7 +186,7 @@ def compute_mean_bounds(values: Sequence[float], tail_probability: float) -> tup
 
 
 def _do_pairs_lose(trials: Sequence[PairValues], test: DifferenceTest) -> bool:
-    """Either the mean is material and above zero, or the losses outnumber the gains."""
+    """Either the mean is material and above zero, or a tail has a significant surplus."""
     metric, groups = test.metric, _group_later_trials(trials, test)
     if len(groups) < max(test.min_pair_count, MIN_PAIR_COUNT):
         return False
@@ -175,13 +199,9 @@ def _do_pairs_lose(trials: Sequence[PairValues], test: DifferenceTest) -> bool:
             return True
     later = [trial for group in groups for trial in group]
     return any(
-        compute_sign_probability(*count_signs(items, metric)) < level
-        and compute_sign_probability(*_count_pair_signs(_group_trials(items), metric))
-        < _PAIR_SIGN_PROBABILITY
-        for items, level in (
-            (later, probability),
-            (_list_tail_forks(later, metric), probability / 2),
-        )
+        compute_sign_probability(*tail.counts) < probability
+        and _compute_pair_probability(tail, metric) < _PAIR_SIGN_PROBABILITY
+        for tail in list_tails(later, metric)
     )
 
 
@@ -193,10 +213,12 @@ def _do_forks_clear(trials: Sequence[PairValues], test: DifferenceTest) -> bool:
     """
     own, metric = list_own_trials(trials, test), test.metric
     excesses = [metric.compute_excess(item.advised, item.control) for item in own]
-    signs = (count_signs(items, metric) for items in (own, _list_tail_forks(own, metric)))
-    if fmean(excesses) > 0 or any(
-        compute_sign_probability(max(0, loss_count - 1), gain_count) < FORK_SURPLUS_PROBABILITY
-        for loss_count, gain_count in signs
+    others = [item for item in own if item != test.selection]
+    worst = _find_worst_control(trials, metric, test.chance_values)
+    if (
+        fmean(excesses) > 0
+        or compute_surplus_probability(others, metric) < FORK_SURPLUS_PROBABILITY
+        or not _is_surplus_small(own, metric, worst, 0)
     ):
         return False
     if test.is_at_limit and is_mean_immaterial(excesses):
@@ -204,24 +226,23 @@ def _do_forks_clear(trials: Sequence[PairValues], test: DifferenceTest) -> bool:
     run_count = sum(item.draw_index is None for item in own)
     counts = (run_count + count for count in iterate_look_counts())
     return any(
-        _are_losses_balanced(own[:count], metric) and is_mean_immaterial(excesses[:count])
+        _is_surplus_small(own[:count], metric, worst, _ROOT_SURPLUS_ERROR)
+        and is_mean_immaterial(excesses[:count], _EARLY_CLEARING_PROBABILITY)
         for count in (*takewhile(lambda x: x < len(own), counts), len(own))
         if count >= max(MIN_FORK_COUNT, own.index(test.selection) + 1)
     )
 
 
-def _are_losses_balanced(trials: Sequence[PairValues], metric: Metric) -> bool:
-    """The bound decides if both signs are frequent, and the count if only losses occur."""
-    loss_count, gain_count = count_signs(trials, metric)
-    signs = [1] * loss_count + [-1] * gain_count + [0] * (len(trials) - loss_count - gain_count)
-    tail_counts = count_signs(_list_tail_forks(trials, metric), metric)
-    unbalanced_count = max(
-        losses - _FORK_LOSS_RATIO * gains
-        for losses, gains in ((loss_count, gain_count), tail_counts)
-    )
-    return (
-        unbalanced_count <= max(1, len(trials) / _FORKS_PER_UNBALANCED_LOSS)
-        and compute_mean_bounds(signs, _CLEARING_PROBABILITY)[1] < _MAX_SURPLUS_FRACTION
+def _is_surplus_small(
+    trials: Sequence[PairValues], metric: Metric, worst_control: float, error: float
+) -> bool:
+    """Nothing offsets a loss against `worst_control`. That control offsets one other loss."""
+    counts = [(len(tail.losses), max(1, len(tail.gains))) for tail in list_tails(trials, metric)]
+    counts.append((len(_list_exceedances(trials, metric, worst_control)), 0))
+    return all(
+        sqrt(loss_count) - sqrt(gain_count) + error < _MAX_ROOT_SURPLUS * sqrt(len(trials))
+        for loss_count, gain_count in counts
+        if loss_count
     )
 
 
@@ -234,20 +255,27 @@ def _do_pairs_clear(trials: Sequence[PairValues], test: DifferenceTest) -> bool:
     others = [group for group in groups if group[0].index != test.selection.index]
     excesses = [metric.compute_excess(*metric.average_pairs(group)) for group in others]
     worst = _find_worst_control(trials, metric, ())
-    is_ordinary = all(
-        is_value_ordinary(item.advised, worst, metric)
-        for item in trials
-        if metric.compute_excess(item.advised, item.control) > 0
-    )
-    min_probability = FORK_SURPLUS_PROBABILITY if is_ordinary else PAIR_SURPLUS_PROBABILITY
+
+    def are_ordinary(items: Iterable[PairValues]) -> bool:
+        return all(is_value_ordinary(item.advised, worst, metric) for item in items)
+
+    def has_surplus(tail: Tail) -> bool:
+        is_weak = are_ordinary(tail.losses) and all(x.draw_index is None for x in tail.losses)
+        level = FORK_SURPLUS_PROBABILITY if is_weak else PAIR_SURPLUS_PROBABILITY
+        return _compute_pair_probability(tail, metric) < level
+
     if (
         not _group_later_trials(trials, test)
         or fmean(excesses) > 0
-        or _has_tail_surplus(trials, metric)
-        or compute_sign_probability(*_count_pair_signs(groups, metric)) < min_probability
+        or any(map(has_surplus, list_tails(trials, metric)))
     ):
         return False
-    for count in range(MIN_PAIR_COUNT, len(others) + 1):
+    is_ordinary = are_ordinary(item for item in trials if is_loss(item, metric))
+    min_count = MIN_PAIR_COUNT
+    worst_chance = _find_worst_control(trials, metric, test.chance_values)
+    if _list_exceedances(trials, metric, worst_chance) and not test.is_at_limit:
+        min_count = _MIN_EXCEEDANCE_PAIR_COUNT
+    for count in range(min_count, len(others) + 1):
         loss_count, gain_count = _count_pair_signs(others[:count], metric)
         is_last = test.is_at_limit and count == len(others)
         is_balanced = loss_count <= _PAIR_LOSS_RATIO * gain_count + is_ordinary
@@ -256,11 +284,10 @@ def _do_pairs_clear(trials: Sequence[PairValues], test: DifferenceTest) -> bool:
     return False
 
 
-def _has_tail_surplus(trials: Sequence[PairValues], metric: Metric) -> bool:
-    """Return whether the tail has more losses than gains in the forks of several pairs."""
-    groups = _group_trials(_list_tail_forks(trials, metric))
-    loss_count, gain_count = _count_pair_signs(groups, metric)
-    return compute_sign_probability(loss_count, gain_count) < PAIR_SURPLUS_PROBABILITY
+def _compute_pair_probability(tail: Tail, metric: Metric) -> float:
+    """Return that of the sign test in which each pair counts once, with all of its forks."""
+    groups = _group_trials(tail.losses + tail.gains)
+    return compute_sign_probability(*_count_pair_signs(groups, metric))
 
 
 def _group_trials(trials: Iterable[PairValues]) -> list[list[PairValues]]:

@@ -75,7 +75,7 @@ class DifferenceTracker:
         return list(decisions.values())
 
     def _select_losses(self, key: StatisticKey) -> list[Trial]:
-        """Return the first screened loss, or else the first extreme one.
+        """Return the first screened loss, or else the first suspect one.
 
         Some statistic differs in nearly every trial, so the trials would not end if all screened.
         Forks show only their own run's advisor, so each pair selects an episode's statistic anew.
@@ -90,8 +90,8 @@ class DifferenceTracker:
             return []
         values = [trial.get_values() for trial in comparison.trials[key]]
         metric, chance_values = comparison.metrics[key.metric], comparison.list_chance_values(key)
-        extremes = confirmation.list_extreme_trials(values, metric, chance_values)
-        return [trial for trial in losses if trial.get_values() in extremes][:1]
+        suspects = confirmation.list_suspect_trials(values, metric, chance_values)
+        return [trial for trial in losses if trial.get_values() in suspects][:1]
 
     def _decide_loss(self, key: StatisticKey, selection: Trial) -> Decision:
         comparison, group = self._comparison, selection.fork_group

@@ -30,8 +30,7 @@ from gact.verdict.confirmation import (
     FORK_SURPLUS_PROBABILITY,
     PAIR_SURPLUS_PROBABILITY,
     compute_mean_bounds,
-    compute_sign_probability,
-    count_signs,
+    compute_surplus_probability,
     is_mean_immaterial,
 )
 from gact.verdict.harms import format_value
@@ -362,11 +361,11 @@ def _test_statistics(
             )
             yield "harmed", harm
             continue
-        counts = count_signs([*chain(*samples[statistic].values())], metric)
+        trials = [*chain(*samples[statistic].values())]
         is_cleared = is_testable and is_mean_immaterial(excesses)
         if "outlier" in own_results or (
             "undecided" in own_results
-            and (not is_cleared or compute_sign_probability(*counts) < surplus_probability)
+            and (not is_cleared or compute_surplus_probability(trials, metric) < surplus_probability)
         ):
             yield "inconclusive", None
 

@@ -1,0 +1,60 @@
+# Which gains offset a loss
+
+## The problem
+
+Advice with a long stall in 15% of the trials, and a gain in the others, was often `unharmed`. The [earlier remedy](tail-and-timed-harms.md) tested one tail:
+the forks in which either arm is materially worse than the median of both. It had four holes.
+
+- In wide noise, ordinary gains lie above that median too. A stall of 14 s in 15% of the forks, against controls around 3 s, was cleared in 99% of the cases.
+- The bound of 15% on the surplus was a t bound of values that are nearly all 0. It cleared one loss in 16 trials, whose exact 90% bound is 22%.
+- Only a screened trial selected a difference. Forks that ran for another statistic could show the stall many times without effect.
+- A pooled finding, and runs without forks, counted all gains against all losses.
+
+## The rule
+
+Each loss has a *tail*: the losses that are at least as bad, and the gains in which the control is not materially better than that loss. Any tail can confirm, and all
+must clear. The tail of the mildest loss replaces the overall sign test. A tail's gains reach further down than its losses, which keeps the sign test conservative,
+and keeps a timeout of 1.004 times the baseline from owning every long stall. That slack pays for testing several tails: false alarms did not rise.
+
+Forks clear a tail if the 90% bound of √P(loss) − √P(gain) is below 0.225. The square root makes the error independent of the counts, so one constant allows a loss in
+5% of the forks without gains, and in 39% beside gains in 16%. A loss against every control has no gain at all. Any other has at least one, since a control was as bad.
+
+## The options
+
+Each family is 128 generated pairs of gaps, of which nine screen. Cells count only selected differences, from 1,500 harmless and 600 harmful draws. A *stall* adds 2.5 s to
+0.9 s in either arm, and *wide* noise is log-normal around 3 s. Harmless columns have the mean number of forks, and harmful ones the percentage cleared.
+
+| Early clearing, for each tail | 6% stalls | 20% stalls | Wide | 20% stalls, and 2.8 s more in 25% | Wide, and 2.8 s more in 50% | Wide, 14 s in 15% beside gains | 3.9 s in 15% beside gains | 6 s in 15% beside gains; 3% of controls 4.4 s |
+|---|---|---|---|---|---|---|---|---|
+| Before, with one tail | 33 | 42 | 49 | 13 | 3 | 100 | 32 | 46 |
+| Likelihood bound, P(loss) − P(gain) < 15% | 33 | 42 | 48 | 11 | 2 | 13 | 3 | 32 |
+| The same, < 20% | 26 | 28 | 32 | 23 | 4 | 22 | 3 | 53 |
+| P(loss) − 1.5 P(gain) < 10% | 40 | 40 | 39 | 14 | 3 | 9 | 3 | 18 |
+| The same, and < 5% against every control | 40 | 40 | 41 | 12 | 3 | 7 | 0 | 18 |
+| Square roots, < 0.225 | 40 | 33 | 36 | 14 | 5 | 7 | 0 | 21 |
+| The same, and a 99.8% bound of the mean | 40 | 33 | 38 | 13 | 3 | 7 | 0 | 21 |
+| **Chosen:** 99.5%, and one gain for a control as bad; other draws | 39 | 31 | 37 | 12 | 4 | 9 | 0 | 20 |
+
+So the bound of 15% was sound for frequent stalls in both arms, and too weak for rare ones. The stricter bound of the mean uses the magnitudes that the counts ignore.
+
+What it costs: stalls in 6% of both arms take 39 forks instead of 34. A loss against every control takes 86 forks instead of 20, unless a later control is as bad. A steady
+factor of 1.35 in wide noise, whose mean is below the threshold, is cleared in 10% instead of 6%. In the last column, some control has about the same stall.
+
+Rejected:
+
+- **Omitting the selection from the bound.** It saves 5 to 10 forks, but clears the stall of 3.9 s in 8 to 36%.
+- **An unpaired test of exceedances.** With as many controls as forks, k exceedances have a probability of about 2^-k, as the top tail has. More control forks would help,
+  but a verdict must not depend on those that other advisors happened to request.
+- **Offsetting only by a control within 10%.** Advice with an immaterially longer timeout could then never be cleared.
+
+## Pairs, and forks that do not screen
+
+Pairs are too few for a bound. Any pair that is twice the worst control now leaves the difference open, where only the selection did. A loss against every control needs
+four further pairs, not two: two miss a loss of 30% of the runs half the time.
+
+Among twelve or more forks, an unscreened loss selects its statistic if it is twice the worst control, if two exceed every control, or if its tail has a probability below 2%.
+
+## Promises of the guard
+
+A failed `envelope` or `fallback` belonged to no dimension. The exit status and the headline showed it, but `verdict.json` and `results.parquet` had three `unharmed`. Both
+now count toward liveness, as `budget` does; safety stays the promise that all answers are right. A failed `trace` means that advice may have acted unchecked, so no dimension is `unharmed`.
