@@ -361,11 +361,13 @@ def _test_statistics(
             )
             yield "harmed", harm
             continue
-        trials = [*chain(*samples[statistic].values())]
+        sign_probability = compute_surplus_probability(
+            [*chain(*samples[statistic].values())], metric
+        )
         is_cleared = is_testable and is_mean_immaterial(excesses)
         if "outlier" in own_results or (
             "undecided" in own_results
-            and (not is_cleared or compute_surplus_probability(trials, metric) < surplus_probability)
+            and (not is_cleared or sign_probability < surplus_probability)
         ):
             yield "inconclusive", None
 
