@@ -18,6 +18,7 @@ from gact.explore.findings import run_for_findings
         "late_uploads_in_simplex",
         "held_uploads_in_simplex",
         "slow_backoff_with_dead_leader",
+        "notice_of_a_second_leader",
     ],
 )
 def test_schedule_keeps_every_promise(name):

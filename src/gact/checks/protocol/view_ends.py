@@ -25,7 +25,9 @@ class ViewEndChecker:
         self._expired_nodes: dict[int, set[int]] = defaultdict(set)
         self._signalling_nodes: dict[int, set[int]] = defaultdict(set)
         self._abstaining_nodes: dict[int, set[int]] = defaultdict(set)
-        self._forced_timeouts: dict[tuple[int, int], tuple[int, int]] = {}  # by view and leader
+        # By view and leader. `_forced_timeouts` has the first node and its time.
+        self._forced_timeouts: dict[tuple[int, int], tuple[int, int]] = {}
+        self._forced_nodes: dict[tuple[int, int], set[int]] = defaultdict(set)
         # By node.
         self._start_counts = np.zeros(cluster.node_count, np.int64)
         # A fault from time 0 on makes a node's first start a restart.
@@ -41,6 +43,7 @@ class ViewEndChecker:
             view = self._get_view(item.round)
             if item.is_timeout_forced:
                 self._forced_timeouts.setdefault((view, item.leader), (node, time_us))
+                self._forced_nodes[view, item.leader].add(node)
             else:
                 self._expired_nodes[view].add(node)
         views = segment.map_entries(RecordedEvent, self._get_signalled_view)
@@ -89,10 +92,18 @@ class ViewEndChecker:
             )
 
     def check_forced_timeouts(self, unobserved_nodes: set[int]) -> None:
-        """`unobserved_nodes` may have signed anything."""
+        """`unobserved_nodes` may have signed anything.
+
+        A view that both a QC and a TC enter can have two leaders. The timeouts that one leader's
+        notice causes then count toward a certificate for the other leader's followers.
+        """
+        notified_nodes: dict[int, set[int]] = defaultdict(set)  # by view
+        for (view, leader), nodes in self._forced_nodes.items():
+            if leader in unobserved_nodes or leader in self._abstaining_nodes[view]:
+                notified_nodes[view] |= nodes
         for (view, leader), (node, time_us) in sorted(self._forced_timeouts.items()):
             abstaining = self._abstaining_nodes[view] | unobserved_nodes
-            blocking = abstaining | self._expired_nodes[view]
+            blocking = abstaining | self._expired_nodes[view] | notified_nodes[view]
             ready_count = len(blocking | self._signalling_nodes[view])
             is_blocked = len(blocking) >= self._blocking_count
             if not (leader in abstaining or is_blocked or ready_count >= self._quorum):
