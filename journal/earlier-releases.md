@@ -22,6 +22,26 @@ A standing cluster skips the rows that would keep a later protection off, such a
 exchanged two arms' client records then passed unnoticed, because `durability` had been what failed. For such runs `check` now compares the
 offered and acknowledged counts with the stored verdict. An exchange with equal counts needs the old release's `check`.
 
+## The last branches
+
+A later search found branches on earlier formats in the simulator, the live router, the search, the export, the validity
+checker, the report and the load. Each package now has its migrations in `upgrades.py`.
+
+| Earlier data | Now |
+|---|---|
+| An answer's count of discarded lines | They become copies of its last line, so the export has the same `hint_count` and `hints`. |
+| Lines between two answers | They get the call id that today's log stores. |
+| A failed promise's replicate, named only in its text | It is parsed once, into `pair_index`. |
+| Three flags of the load generator | A subclass rebuilds earlier loads. The checkers never see one. |
+| A program's copy of format 1 or 2 | Its rules are in one module, with one call each from opening, checking and starting a copy. |
+
+Two things cannot be converted on reading. A copy's digest depends on the rules of its format, and specifications and
+consents name that digest. And whether an epoch of 0.2.0 has two histories shows only when another disk appears, so
+`has_single_history` stays in the check of a node's stored blocks and in the recovery.
+
+A comparison of every stored type's fields with 0.3.0's found four formats that had changed under the same version. It also found
+that earlier specifications took today's `parallel_verify_speedup`.
+
 ## The recovery's tests
 
 The tests of `gact cluster recover` started live clusters only to get disks, and each command started an interpreter. Their nodes now run

@@ -89,3 +89,18 @@ A first guess blamed the page's width on the policy table's advisor names; measu
 - A campaign or a search compiles in its workers, and does not print the line about compilation.
 - `--set nodes=10` suggests `advisor.nodes` instead of `cluster.node_count`.
 - `gact replay` on a standing cluster names a missing manifest instead of saying that it cannot be replayed.
+
+## Two nights with a batched model
+
+Before 0.4.0, a model that had read no source installed a wheel as the user `nobody`, and followed the manual to a batched model,
+two nights of five seeds and their trend. That took about five minutes, with these obstacles:
+
+| Obstacle | Fix |
+|---|---|
+| The batched example needs `weights.npy`, and the nightly script needs `night.toml`. No page created either. | The pages do, and a test runs them. |
+| The only `night.toml` in the manual named a missing file, which printed one error 40 times. | Equal errors are printed once. |
+| The trend of that night, which had no result, said "No regression" and "no change". | It counts the findings and the missing results. |
+| A second model on the same day was refused as a changed resumption. | The script takes the night's name. |
+| Advice went from 77% of the time in force to none, and the trend said "no change". | That is a change. The gate `untested` had caught it. |
+
+Variants of the three kinds of data file and of both TOML files, 297 in all, gave no misread value.
