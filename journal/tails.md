@@ -16,8 +16,9 @@ Each loss has a *tail*: the losses that are at least as bad, and the gains in wh
 must clear. The tail of the mildest loss replaces the overall sign test. A tail's gains reach further down than its losses, which keeps the sign test conservative,
 and keeps a timeout of 1.004 times the baseline from owning every long stall. That slack pays for testing several tails: false alarms did not rise.
 
-Forks clear a tail if the 90% bound of √P(loss) − √P(gain) is below 0.225. The square root makes the error independent of the counts, so one constant allows a loss in
-5% of the forks without gains, and in 39% beside gains in 16%. A loss against every control has no gain at all. Any other has at least one, since a control was as bad.
+Forks clear a tail if the 90% bound of √P(loss) − √P(gain) is below 0.225. The square root makes the error independent of the counts, and without gains the constant
+allows a loss in 5% of the forks. A loss against every control has no gain at all. Any other has at least one, since a control was as bad. Before the last fork, a tail's
+losses may also exceed 1.1 times its gains only by one in 20 forks.
 
 ## The options
 
@@ -33,14 +34,38 @@ Each family is 128 generated pairs of gaps, of which nine screen. Cells count on
 | The same, and < 5% against every control | 40 | 40 | 41 | 12 | 3 | 7 | 0 | 18 |
 | Square roots, < 0.225 | 40 | 33 | 36 | 14 | 5 | 7 | 0 | 21 |
 | The same, and a 99.8% bound of the mean | 40 | 33 | 38 | 13 | 3 | 7 | 0 | 21 |
-| **Chosen:** 99.5%, and one gain for a control as bad; other draws | 39 | 31 | 37 | 12 | 4 | 9 | 0 | 20 |
+| 99.5%, and one gain for a control as bad; other draws | 39 | 31 | 37 | 12 | 4 | 9 | 0 | 20 |
+| **Chosen:** the same, and the limit of one in 20 | 40 | 34 | 40 | 11 | 3 | 9 | 0 | 17 |
 
 So the bound of 15% was sound for frequent stalls in both arms, and too weak for rare ones. The stricter bound of the mean uses the magnitudes that the counts ignore.
 
-What it costs: stalls in 6% of both arms take 39 forks instead of 34. A loss against every control takes 86 forks instead of 20, unless a later control is as bad. A steady
-factor of 1.35 in wide noise, whose mean is below the threshold, is cleared in 10% instead of 6%. In the last column, some control has about the same stall.
+What it costs: stalls in 6% of both arms take 40 forks instead of 34. A loss against every control takes 86 forks instead of 20, unless a later control is as bad. A steady
+factor of 1.35 in wide noise, whose mean is below the threshold, is cleared in 9% instead of 6%. In the last column, some control has about the same stall.
 
-Rejected:
+### Real values
+
+I tuned on those families, and expected a quarter fewer forks. That was wrong: most real differences are rare stalls in both arms. The next table resamples the forks of 182
+differences from a fifth of the learned night, 16 times each. The arms are swapped at random, so that the advice is harmless. A *common* harm makes a fork just materially worse
+than both of its values, and an *uncommon* one than every control. Cells have the percentages confirmed and cleared, and the mean number of forks.
+
+| Rule | Harmless | Common, 15% | Common, 25% | Uncommon, 10% | Uncommon, 15% |
+|---|---|---|---|---|---|
+| Before | 0.2 / 97 / 40 | 53 / 19 / 94 | 92 / 3 / 69 | 27 / 40 / 90 | 62 / 15 / 92 |
+| Square roots alone; half as many draws | 0.1 / 98 / 39 | 48 / 25 / 91 | 90 / 5 / 71 | 71 / 6 / 103 | 97 / 2 / 79 |
+| **Chosen** | 0.2 / 97 / 43 | 47 / 21 / 95 | 89 / 4 / 71 | 71 / 6 / 103 | 97 / 2 / 79 |
+
+The square roots alone cleared more common harms, so the limit of one in 20 was added. **The rule takes 6% more forks than before on real noise.** It confirms fewer common harms,
+because the earlier tail had an exact cut, which could separate a stall from a control's slightly shorter one. The same limit at the last fork left 4% of harmless noise open, not 3%.
+
+About 500 other settings, with linear, likelihood and square-root boundaries, lie on one curve: 38, 32 and 27 forks clear 21, 29 and 37% of the common harms of 15%. Twice
+as many looks moved along that curve. So no stopping rule that I found saves forks without clearing more harms.
+
+### Real experiments
+
+`rare-stall-beside-gains` and `rare-mild-stall-beside-gains` of `benchmarks/verdict_errors.py` ran on eight new seeds each, the second with 3.9 s, before the limit of one in 20.
+`harmed` rose from 7 to 12, and `unharmed` fell from 8 to 4. Three of those four had no stall in their eight screened forks. The fourth was not material against a control of 2.4 s.
+
+### Rejected
 
 - **Omitting the selection from the bound.** It saves 5 to 10 forks, but clears the stall of 3.9 s in 8 to 36%.
 - **An unpaired test of exceedances.** With as many controls as forks, k exceedances have a probability of about 2^-k, as the top tail has. More control forks would help,

@@ -98,8 +98,8 @@ def test_result_of_a_commit_gap(screened, pairs, expected):
     ("forks", "is_at_limit", "expected"),
     [
         ([EQUAL] * 11, False, "undecided"),
-        ([STALLS] + [EQUAL] * 13, False, "undecided"),
-        ([STALLS] + [EQUAL] * 15, False, "cleared"),
+        ([STALLS] + [EQUAL] * 15, False, "undecided"),
+        ([STALLS] + [EQUAL] * 18, False, "cleared"),
         ([EQUAL] * 64, False, "undecided"),  # no control is as bad
         ([EQUAL] * 71, False, "cleared"),
         ([(500, 2900)] * 64, False, "undecided"),
@@ -109,8 +109,8 @@ def test_result_of_a_commit_gap(screened, pairs, expected):
         ([STALLS] * 19 + [LOSS] * 2 + [EQUAL] * 6, False, "cleared"),  # at an earlier look
         ([STALLS] * 19 + [LOSS] * 4 + [EQUAL] * 4, False, "undecided"),  # it was cleared too early
         ([GAIN, GAIN] + [EQUAL] * 13, False, "cleared"),
-        ([LOSS, STALLS] + [EQUAL] * 29, False, "undecided"),
-        ([LOSS, STALLS] + [EQUAL] * 34, False, "cleared"),
+        ([LOSS, STALLS] + [EQUAL] * 35, False, "undecided"),
+        ([LOSS, STALLS] + [EQUAL] * 38, False, "cleared"),
         ([LOSS] * 5 + [EQUAL] * 122, True, "undecided"),  # the mean alone does not clear it
         ([LOSS] * 8 + [EQUAL] * 55, False, "undecided"),
         ([LOSS] * 9 + [EQUAL] * 54, False, "confirmed"),  # although the mean is immaterial

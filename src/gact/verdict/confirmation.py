@@ -30,11 +30,12 @@ _CLEARING_PROBABILITY, _EARLY_CLEARING_PROBABILITY = 0.1, 0.005
 FORK_SURPLUS_PROBABILITY, PAIR_SURPLUS_PROBABILITY = 0.05, 0.26
 _SELECTING_PROBABILITY = 0.02  # of a surplus in forks that do not screen
 # Forks clear a tail if the square roots of its loss and gain probabilities differ by less than
-# this. That is a loss in 5% of the forks without gains, and in 39% beside gains in 16%.
+# this. Without gains, that is a loss in 5% of the forks.
 _MAX_ROOT_SURPLUS = 0.225
 # For a 90% bound: the difference of two counts' square roots has a standard error of 0.71.
 _ROOT_SURPLUS_ERROR = 0.9
-_PAIR_LOSS_RATIO = 1.5  # the losing pairs that one gaining pair balances
+_FORK_LOSS_RATIO, _PAIR_LOSS_RATIO = 1.1, 1.5  # the losses that one gain balances
+_FORKS_PER_UNBALANCED_LOSS = 20  # before the last fork
 _ORDINARY_RATIO, _OUTLIER_RATIO, _EXTREME_RATIO = 1.1, 2, 5  # to the worst control
 _MIN_EXTREME_COUNT, _MIN_EXTREME_PAIR_COUNT = 4, 3
 
@@ -226,10 +227,18 @@ def _do_forks_clear(trials: Sequence[PairValues], test: DifferenceTest) -> bool:
     run_count = sum(item.draw_index is None for item in own)
     counts = (run_count + count for count in iterate_look_counts())
     return any(
-        _is_surplus_small(own[:count], metric, worst, _ROOT_SURPLUS_ERROR)
+        _are_losses_balanced(own[:count], metric)
+        and _is_surplus_small(own[:count], metric, worst, _ROOT_SURPLUS_ERROR)
         and is_mean_immaterial(excesses[:count], _EARLY_CLEARING_PROBABILITY)
         for count in (*takewhile(lambda x: x < len(own), counts), len(own))
         if count >= max(MIN_FORK_COUNT, own.index(test.selection) + 1)
+    )
+
+
+def _are_losses_balanced(trials: Sequence[PairValues], metric: Metric) -> bool:
+    return all(
+        len(losses) - _FORK_LOSS_RATIO * len(gains) <= len(trials) / _FORKS_PER_UNBALANCED_LOSS
+        for losses, gains in list_tails(trials, metric)
     )
 
 
