@@ -57,7 +57,7 @@ than both of its values, and an *uncommon* one than every control. Cells have th
 The square roots alone cleared more common harms, so the limit of one in 20 was added. **The rule takes 6% more forks than before on real noise.** It confirms fewer common harms,
 because the earlier tail had an exact cut, which could separate a stall from a control's slightly shorter one. The same limit at the last fork left 4% of harmless noise open, not 3%.
 
-About 500 other settings, with linear, likelihood and square-root boundaries, lie on one curve: 38, 32 and 27 forks clear 21, 29 and 37% of the common harms of 15%. Twice
+Over 500 other settings, with linear, likelihood and square-root boundaries, lie on one curve: 38, 32 and 27 forks clear 21, 29 and 37% of the common harms of 15%. Twice
 as many looks moved along that curve. So no stopping rule that I found saves forks without clearing more harms.
 
 ### Real experiments

@@ -261,7 +261,7 @@ class Assessment:
                 f", and a new run with `--set verdict.max_replicate_count={count}` may settle it"
             )
         open_reasons = [
-            f"{item.description}; replicate_count = {self.pair_count} leaves it open{remedy}"
+            f"{item.description}; the trials so far leave it open{remedy}"
             for item in self.differences
             if item.dimension == dimension and item.result in OPEN_RESULTS
         ][:1]
