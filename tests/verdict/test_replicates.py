@@ -155,7 +155,7 @@ def test_raised_latency_is_cleared_by_four_pairs_without_a_fault(directory, runs
     verdict = complete_verdict(directory, runs)
     assert (verdict.liveness, verdict.harms, verdict.replicate_count) == ("unharmed", (), 4)
     difference = find_difference(verdict, "latency_mean_ms", QUIET_PHASE_S)
-    assert difference.result == "cleared" and "material in 0 of 2" in difference.description
+    assert difference.result == "cleared" and "material in 0 of 4" in difference.description
 
 
 def test_difference_that_no_pair_repeats_is_cleared_and_listed(directory, runs):
@@ -165,7 +165,7 @@ def test_difference_that_no_pair_repeats_is_cleared_and_listed(directory, runs):
     )
     undecided = write_verdict(directory)
     assert undecided.liveness == "inconclusive"
-    assert "replicate_count = 0" in undecided.reasons["liveness"]
+    assert "leave it open" in undecided.reasons["liveness"]
     add_pair_with_stalled_control(directory, runs)
     verdict = complete_verdict(directory, runs, first_index=2)
     assert (verdict.liveness, verdict.harms, verdict.replicate_count) == ("unharmed", (), 3)
