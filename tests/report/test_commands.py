@@ -4,6 +4,7 @@ import re
 import shlex
 
 from markupsafe import Markup
+from msgspec.structs import replace
 from playwright.sync_api import expect
 
 import gact
@@ -82,7 +83,7 @@ def test_trace_command_selects_the_fork_or_the_pair_of_the_harm(tmp_path):
 
     failures = {"progress": PromiseResult("fail", 1, violations=("replicate 3: no commit",))}
     advised = load_summary(tmp_path / "advised")
-    advised.promises.update(failures)
-    harms = find_promise_harms("liveness", failures, [advised])
+    runs = [*[advised] * 3, replace(advised, promises=advised.promises | failures)]
+    harms = find_promise_harms("liveness", failures, runs)
     arguments = shlex.split(commands.format_trace_arguments(tmp_path, spec, list(harms)))
     assert arguments[0] == str(tmp_path / "replicates/3-advised")

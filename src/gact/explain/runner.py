@@ -82,7 +82,7 @@ def explain_harm(
     with open_unsynced_directory("gact-explain-") as scratch_directory, ExitStack() as stack:
         stack.callback(gc.unfreeze)
         pair_directory = directory
-        if pair_index := harm.find_pair_index():  # the first pair does not have this harm
+        if pair_index := harm.pair_index:  # the first pair does not have this harm
             pair_directory = _link_pair(directory, pair_index, Path(scratch_directory))
         if harm.fork_id:
             output_directory = Path(scratch_directory, "forks")

@@ -31,7 +31,7 @@ def choose_subject(
     require_current_rules(advised, read_manifest(advised), "explain")
     thresholds = verdict.thresholds or spec.verdict
     statistics = verdict.statistics
-    screened = [item for item in verdict.differences or () if item.metric == metric_name]
+    screened = [item for item in verdict.differences if item.metric == metric_name]
     compared = [
         item
         for item in statistics

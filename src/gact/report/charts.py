@@ -74,7 +74,7 @@ def _list_harm_windows(
     for harm in (
         item
         for item in verdict.harms
-        if item.is_confirmed and not (item.find_pair_index() or item.fork_id)
+        if item.is_confirmed and not (item.pair_index or item.fork_id)
     ):
         start_s, end_s = harm.window_s
         inside_ms = excesses_ms[int(start_s) : ceil(end_s)]

@@ -18,7 +18,7 @@ def format_shell_path(path: Path) -> str:
 
 def rank_differences(verdict: Verdict) -> list[ScreenedDifference]:
     """Those that keep the verdict inconclusive come first."""
-    return sorted(verdict.differences or (), key=lambda x: x.result not in ("undecided", "outlier"))
+    return sorted(verdict.differences, key=lambda x: x.result not in ("undecided", "outlier"))
 
 
 def format_trace_arguments(
@@ -28,11 +28,10 @@ def format_trace_arguments(
     time_s, run_directory, named_node = 5, directory / ADVISED_DIRECTORY, None
     for subject in subjects[:1]:
         if isinstance(subject, Harm):
-            pair_index = subject.find_pair_index()
             peak_s = subject.advice_in_force.time_s if subject.advice_in_force else None
         else:
-            pair_index, peak_s = subject.pair_index, subject.peak_s
-        if pair_index:
+            peak_s = subject.peak_s
+        if pair_index := subject.pair_index:
             directory = run_directory = directory / get_pair_paths(pair_index)[0]
         if fork_id := subject.fork_id:
             directory = run_directory = fork_id.get_directory(run_directory)

@@ -58,7 +58,7 @@ def compute_exclusions(verdicts: Sequence[Verdict]) -> dict[str, Exclusion]:
     ratios: dict[str, list[float]] = defaultdict(list)
     repeated_ratios: dict[str, list[float]] = defaultdict(list)
     for verdict in verdicts:
-        for item in verdict.differences or ():
+        for item in verdict.differences:
             if getattr(verdict, item.dimension) == "unharmed":
                 # The threshold is on the worse side of the control.
                 sign = 1 if item.threshold >= item.control else -1

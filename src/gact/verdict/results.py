@@ -1,7 +1,5 @@
 """The content of verdict.json."""
 
-import re
-from itertools import chain
 from math import ceil
 from typing import Any, Literal, get_args
 
@@ -18,6 +16,7 @@ from gact.checks.results import (
 from gact.evidence.documents import SealedDocument
 from gact.evidence.forks import ForkId
 from gact.spec.verdict import VerdictSpec
+from gact.verdict.upgrades import upgrade_verdict_table
 
 RARELY_ADVISED_FRACTION = 0.1
 """Below this `advised_mode_fraction`, a verdict says little about the advice."""
@@ -122,11 +121,6 @@ class Harm(_Comparison, frozen=True, kw_only=True):
     noise_bound: float | None = None  # only in format version 2
     is_confirmed: bool = True  # False: undecided, and listed beside a confirmed harm
 
-    def find_pair_index(self) -> int:
-        """Before format version 4, a failed promise names its replicate pair only in its text."""
-        match = re.match(r"\w+ fails in the advised run only: replicate (\d+): ", self.description)
-        return int(match[1]) if match else self.pair_index
-
 
 class PairedEffect(Struct, frozen=True):
     advised: float
@@ -162,7 +156,7 @@ class Verdict(SealedDocument, kw_only=True):
     reasons: dict[Dimension, str] = field(default_factory=dict)  # for a status without `harms`
     untested_reasons: tuple[str, ...] = ()  # why the experiment did not test what it specifies
     has_advisor_failed: bool = False
-    replicate_count: int = 0  # of pairs; in format version 2, of controls
+    replicate_count: int = 0  # of pairs
     phases_s: tuple[tuple[int, int], ...] = ()
     thresholds: VerdictSpec | None = None
     # By arm, with one count for each `[[byzantine]]` entry.
@@ -171,7 +165,7 @@ class Verdict(SealedDocument, kw_only=True):
     trial_digests: dict[str, str] = field(default_factory=dict)  # of their traces, by directory
     # Format version 2 has neither of the following.
     statistics: tuple[ComparedStatistic, ...] = ()
-    differences: tuple[ScreenedDifference, ...] | None = None
+    differences: tuple[ScreenedDifference, ...] = ()
     # Format version 4 has none of the following.
     bounds: tuple[HarmBound, ...] = ()
     invalid_reasons: tuple[str, ...] = ()  # what may have distorted a run, whatever the statuses
@@ -179,20 +173,7 @@ class Verdict(SealedDocument, kw_only=True):
 
     @classmethod
     def upgrade_table(cls, table: dict[str, Any], version: int) -> None:
-        """Version 1 stored the lower bound of a recovery time that never ended as its value.
-
-        Up to version 4, only the control's longest node lag is known to be a lower bound.
-        """
-        control = table["control"] or {}
-        for item in table.get("statistics", ()) if control.get("is_node_lag_open") else ():
-            is_longest = item["control"] == round(control["max_node_lag_ms"], 3)
-            item["is_censored"] = item["metric"] == "max_node_lag_ms" and is_longest
-        if version > 1:
-            return
-        flags = {"first_commit_ms": "has_committed", "catch_up_ms": "has_caught_up"}
-        for recovery in chain(*table["recoveries"].values()):
-            bounds_ms = {name: recovery[name] for name, flag in flags.items() if not recovery[flag]}
-            recovery.update(dict.fromkeys(bounds_ms), lower_bounds_ms=bounds_ms)
+        upgrade_verdict_table(table, version)
 
     @property
     def has_failed_promise(self) -> bool:

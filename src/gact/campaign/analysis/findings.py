@@ -289,7 +289,7 @@ def _is_usable(verdict: Verdict, dimension: Dimension) -> bool:
         return False
     reason = verdict.reasons.get(dimension)
     return reason is None or any(
-        reason.startswith(item.description) for item in verdict.differences or ()
+        reason.startswith(item.description) for item in verdict.differences
     )
 
 
@@ -302,7 +302,7 @@ def _test_statistics(
     """Only a statistic that is material in some experiment can be so on average."""
     results: dict[StatisticKey, set[str]] = defaultdict(set)
     for experiment in experiments:
-        for difference in experiment.verdict.differences or ():
+        for difference in experiment.verdict.differences:
             if difference.dimension == dimension:
                 results[identify_statistic(difference)].add(difference.result)
     if not results:
@@ -377,7 +377,7 @@ def _iterate_pairs(verdict: Verdict) -> Iterator[tuple[StatisticKey, PairValues]
 
     Stalls last whole numbers of views, so the screening pairs of a few seeds can agree by chance.
     """
-    differences = {identify_statistic(item): item for item in verdict.differences or ()}
+    differences = {identify_statistic(item): item for item in verdict.differences}
     for item in verdict.statistics:
         statistic = identify_statistic(item)
         difference = differences.get(statistic)

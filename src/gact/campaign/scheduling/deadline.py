@@ -45,5 +45,5 @@ def rank_seeds(plan: CampaignPlan, jobs: Sequence[Job]) -> dict[str, int]:
 def find_tightened_bound(verdict: Verdict) -> float | None:
     """Return the weakest bound of a provisional verdict, or None if a difference is open."""
     bound = find_weakest_bound(verdict.bounds)
-    is_open = any(item.result in OPEN_RESULTS for item in verdict.differences or ())
+    is_open = any(item.result in OPEN_RESULTS for item in verdict.differences)
     return None if is_open or bound is None else bound.upper_bound
