@@ -11,6 +11,7 @@ from pathlib import Path
 
 from gact.errors import GactError, InputError
 from gact.runtime.launcher.inspection import NodeReport
+from gact.runtime.live.conflicts import ConflictError, check_no_conflict
 from gact.runtime.live.status import read_status
 from gact.spec.node_sets import format_node_set
 from gact.standing.directory import read_settings
@@ -67,13 +68,15 @@ def warn_of_lost_disks(cluster: ClusterDirectory, nodes: Iterable[int]) -> None:
 
 
 def list_node_warnings(cluster: ClusterDirectory, reports: Sequence[NodeReport]) -> list[str]:
-    """Name the stopped nodes whose keys are corrupt. A missing key may be on another host."""
+    """Name the stopped nodes with a corrupt key or a conflict. A key may be on another host."""
     warnings = []
     for report in reports:
         try:
             if not report.pid and os.path.exists(cluster.get_key_path(report.node)):
                 cluster.check_private_key(report.node)
-        except InputError as error:
+                with suppress(OSError):  # `report.disk` shows unreadable data
+                    check_no_conflict(Path(report.data_directory))
+        except (InputError, ConflictError) as error:
             warnings.append(f"node {report.node} cannot start: {error}")
     return warnings
 

@@ -18,14 +18,19 @@ class ConflictError(RunError):
     """The message names the evidence and the remedies."""
 
 
-@contextmanager
-def persist_conflict(data_directory: Path) -> Iterator[None]:
-    """Store a ConflictError of the block, or raise a stored one without entering the block."""
+def check_no_conflict(data_directory: Path) -> None:
+    """Raise the stored ConflictError, if there is one."""
     path = data_directory / _CONFLICT_FILE
     if path.exists():
         raise ConflictError(f"{path}: {path.read_text(errors='replace')}")
+
+
+@contextmanager
+def persist_conflict(data_directory: Path) -> Iterator[None]:
+    """Store a ConflictError of the block, or raise a stored one without entering the block."""
+    check_no_conflict(data_directory)
     try:
         yield
     except ConflictError as error:
-        write_durably(path, str(error).encode())
+        write_durably(data_directory / _CONFLICT_FILE, str(error).encode())
         raise
