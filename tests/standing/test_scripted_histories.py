@@ -81,6 +81,22 @@ def test_recovery_keeps_the_history_of_the_quorum_over_a_higher_one(tmp_path, st
     assert b"later" in read_initial_snapshot(recover_cluster(cluster, [], True))
 
 
+def test_recovery_keeps_the_put_of_nodes_that_have_met_the_higher_history(tmp_path, stack):
+    """They stop at the conflict, after they have adopted the abandoned history's certificates."""
+    setting = "--set=cluster.snapshot_interval_block_count=8"
+    cluster = create_cluster(tmp_path / "cluster", stack, setting)
+    abandoned = run_scripted_history(cluster, [b"abandoned"], 80)
+    later = run_scripted_history(cluster, [b"later"], 14, stopped_nodes=[0])
+    later_round = later.nodes[1].get_status().round
+    later.disks[0] = abandoned.disks[0]
+    later.start_node(0)
+    later.run_until(lambda: all(later.list_trace_events("commit_conflict", n) for n in (1, 2, 3)))
+    assert later.nodes[1].get_status().round >= 80 > later_round
+    for node in range(4):
+        write_disk(cluster, later, node)
+    assert b"later" in read_initial_snapshot(recover_cluster(cluster, [], True))
+
+
 def test_later_rounds_at_lower_heights_show_which_history_ran_last(cluster):
     later = run_scripted_history(cluster, [b"later"], 2, stopped_nodes=[0])
     later.run_until(
