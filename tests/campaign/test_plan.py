@@ -5,8 +5,9 @@ from typing import get_args
 
 import pytest
 
+from gact.campaign.extension import find_plan_change
 from gact.campaign.jobs import build_jobs
-from gact.campaign.plan import find_plan_change, load_campaign
+from gact.campaign.plan import load_campaign
 from gact.errors import InputError
 from gact.spec.faults import Behavior, FaultKind
 from tests.campaign.support import CAMPAIGN, write_campaign

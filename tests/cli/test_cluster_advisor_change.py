@@ -6,6 +6,8 @@ from gact.advisors.hosting.copies import get_copy_root
 from gact.errors import InputError, RunError
 from gact.spec.loading import build_experiment, override_stored_experiment
 from gact.standing import directory
+from gact.standing.advisor import prepare_advisor
+from gact.standing.creation import create_standing_cluster
 
 SOURCE = "import gact\nclass A(gact.Advisor):\n    def advise(self, observation): return {}\n"
 COMMAND_SOURCE = """#!/bin/sh\necho '{"ready": true}'\nwhile read line; do :; done\n"""
@@ -14,7 +16,7 @@ COMMAND_SOURCE = """#!/bin/sh\necho '{"ready": true}'\nwhile read line; do :; do
 def change_advisor(cluster, overrides):
     stored = directory.read_settings(cluster).spec
     changed = override_stored_experiment(stored, overrides, "command line")
-    return directory.prepare_advisor(cluster, changed).advisor
+    return prepare_advisor(cluster, changed).advisor
 
 
 def test_target_outside_the_copy_is_refused_with_a_remedy_that_works(tmp_path):
@@ -23,7 +25,7 @@ def test_target_outside_the_copy_is_refused_with_a_remedy_that_works(tmp_path):
         (tmp_path / name / f"{name}.py").write_text(SOURCE)
     table = {"advisor": {"kind": "python", "target": "first.py:A", "sandbox": False}}
     spec = build_experiment(table, base_directory=tmp_path / "first")
-    cluster = directory.create_standing_cluster(tmp_path / "cluster", spec)
+    cluster = create_standing_cluster(tmp_path / "cluster", spec)
     overrides = {"advisor.target": "second.py:A"}
     with pytest.raises(InputError, match=r"does not contain 'second\.py'; set advisor\.directory"):
         change_advisor(cluster, overrides)
@@ -36,7 +38,7 @@ def command_cluster(tmp_path):
     (tmp_path / "first.sh").write_text(COMMAND_SOURCE)
     table = {"advisor": {"kind": "command", "argv": ["sh", "first.sh"], "sandbox": False}}
     spec = build_experiment(table, base_directory=tmp_path)
-    return directory.create_standing_cluster(tmp_path / "cluster", spec)
+    return create_standing_cluster(tmp_path / "cluster", spec)
 
 
 @pytest.mark.parametrize("argv", [["sh", "second.sh"], ["env", "sh", "second.sh"], ["./second"]])
@@ -66,16 +68,16 @@ def test_specification_of_the_stored_advisor_needs_no_trial(tmp_path, monkeypatc
     advisor |= {"environment": ["SERVICE"]}
     spec = build_experiment({"advisor": advisor}, base_directory=tmp_path)
     monkeypatch.setenv("SERVICE", "up")
-    cluster = directory.create_standing_cluster(tmp_path / "cluster", spec)
+    cluster = create_standing_cluster(tmp_path / "cluster", spec)
     monkeypatch.setenv("SERVICE", "down")
-    assert directory.prepare_advisor(cluster, spec) == directory.read_settings(cluster).spec
+    assert prepare_advisor(cluster, spec) == directory.read_settings(cluster).spec
 
     table = {"advisor": advisor | {"argv": ["sh", "first.sh", "--verbose"]}}
     with pytest.raises(RunError):
-        directory.prepare_advisor(cluster, build_experiment(table, base_directory=tmp_path))
+        prepare_advisor(cluster, build_experiment(table, base_directory=tmp_path))
     (tmp_path / "first.sh").write_text("exit 2")
     with pytest.raises(RunError):
-        directory.prepare_advisor(cluster, spec)
+        prepare_advisor(cluster, spec)
 
 
 def test_remedy_follows_the_commands_own_error(command_cluster):

@@ -13,6 +13,7 @@ from gact.errors import InputError
 from gact.runtime.launcher.ports import is_local_address
 from gact.spec.experiment import ExperimentSpec
 from gact.standing import cluster as standing
+from gact.standing import creation
 from gact.standing import directory as standing_directory
 from gact.standing.recovery.commands import recover_cluster
 from gact.transport.membership import ClusterDirectory
@@ -75,9 +76,9 @@ def test_creation_overwrites_no_keys(tmp_path, monkeypatch):
         run_command(path, "cluster", "create")
         keys.update(read_files(path / "keys"))
 
-    monkeypatch.setattr(standing_directory, "try_advisor", create_concurrently)
+    monkeypatch.setattr(creation, "try_advisor", create_concurrently)
     with pytest.raises(InputError, match="new or empty"):
-        standing_directory.create_standing_cluster(path, ExperimentSpec())
+        creation.create_standing_cluster(path, ExperimentSpec())
     (path / "cluster.json").unlink()
     assert "restore that file" in run_command(path, "cluster", "up", expected_status=2)
     assert read_files(path / "keys") == keys != {}

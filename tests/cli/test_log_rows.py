@@ -14,7 +14,7 @@ from gact.cli.trace import show_trace
 from gact.evidence.entries import BlockHeader, CommittedBlock, Start
 from gact.replication.effects import Commit
 from gact.spec.experiment import ExperimentSpec
-from gact.standing.directory import create_standing_cluster
+from gact.standing.creation import create_standing_cluster
 from gact.standing.recovery.commands import recover_cluster, restore_cluster
 from gact.trace.journal import JournalRecorder
 from gact.trace.kept_blocks import (

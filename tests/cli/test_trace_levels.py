@@ -6,11 +6,8 @@ from msgspec.structs import replace
 
 from gact.evidence.layout import get_journal_path
 from gact.spec.loading import build_experiment
-from gact.standing.directory import (
-    create_standing_cluster,
-    read_settings,
-    write_settings,
-)
+from gact.standing.creation import create_standing_cluster
+from gact.standing.directory import read_settings, write_settings
 from gact.trace.journal import JournalRecorder
 from gact.trace.standing.recorder import StandingRecorder
 from tests.campaign.support import run_gact

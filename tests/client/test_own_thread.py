@@ -5,7 +5,7 @@ from queue import SimpleQueue
 import gact
 from gact.errors import RunError
 from gact.spec.loading import build_experiment
-from gact.standing.directory import create_standing_cluster
+from gact.standing.creation import create_standing_cluster
 
 
 def run_in_client_thread(client, function):

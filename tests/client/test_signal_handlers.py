@@ -10,7 +10,7 @@ import pytest
 
 import gact
 from gact.spec.loading import build_experiment
-from gact.standing.directory import create_standing_cluster
+from gact.standing.creation import create_standing_cluster
 
 # A trace function stands in for the handler: it also runs in the interrupted thread.
 PROGRAM = """

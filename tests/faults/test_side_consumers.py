@@ -12,7 +12,7 @@ from gact.runtime.launcher.ports import reserve_ports
 from gact.runtime.launcher.process_locks import ADVISOR_PROCESS, METRICS_PROCESS, find_process
 from gact.spec.loading import build_experiment
 from gact.standing.cluster import start_cluster, stop_cluster
-from gact.standing.directory import create_standing_cluster
+from gact.standing.creation import create_standing_cluster
 from tests.runtime.launcher.processes import has_exited, wait_until
 
 NODES = range(4)

@@ -3,7 +3,7 @@ import pytest
 from gact.errors import InputError
 from gact.runtime.launcher.experiment import run_live
 from gact.runtime.replay.experiment import replay_run
-from gact.standing.directory import create_standing_cluster
+from gact.standing.creation import create_standing_cluster
 from tests.runtime.launcher.runs import assert_promises_pass, build_fast_spec, list_event_nodes
 
 

@@ -10,7 +10,7 @@ from gact.runtime.live import process
 from gact.runtime.live.conflicts import ConflictError
 from gact.spec.loading import build_experiment
 from gact.standing.cluster import run_foreground_node
-from gact.standing.directory import create_standing_cluster
+from gact.standing.creation import create_standing_cluster
 from tests.support.standing import run_process
 
 

@@ -16,14 +16,9 @@ from gact.runtime.launcher.process_locks import SETTINGS_LOCK, release_process_l
 from gact.spec.experiment import compute_max_admitted_bytes
 from gact.spec.loading import build_experiment
 from gact.standing.cluster import run_foreground_node, start_cluster
-from gact.standing.directory import (
-    StandingSettings,
-    create_standing_cluster,
-    lock_cluster,
-    read_settings,
-    update_network_constants,
-    write_settings,
-)
+from gact.standing.creation import create_standing_cluster
+from gact.standing.directory import StandingSettings, lock_cluster, read_settings, write_settings
+from gact.standing.reconfiguration import update_network_constants
 from gact.transport.membership import ClusterDirectory
 from tests.runtime.launcher.processes import wait_until
 from tests.support.standing import assign_free_ports

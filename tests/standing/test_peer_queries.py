@@ -10,7 +10,7 @@ import pytest
 from gact.replication.messages.launcher import TimeZero
 from gact.spec.loading import build_experiment
 from gact.standing import peer_queries
-from gact.standing.directory import create_standing_cluster
+from gact.standing.creation import create_standing_cluster
 
 
 @pytest.mark.parametrize(

@@ -1,7 +1,7 @@
 """Turns a campaign file into its list of experiments."""
 
 import re
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Mapping
 from contextlib import suppress
 from fractions import Fraction
 from functools import cache
@@ -16,7 +16,7 @@ from msgspec.structs import asdict, replace
 from gact.advisors.hosting.copies import AdvisorCopier
 from gact.campaign.definition import CampaignSpec, EntrySpec, expand_entry
 from gact.campaign.layout import PLAN_BACKUP_FILE, PLAN_FILE
-from gact.campaign.limits import find_relaxed_limit, remove_limits
+from gact.campaign.limits import remove_limits
 from gact.errors import GactError, InputError
 from gact.evidence.documents import SealedDocument, read_document, write_document
 from gact.evidence.manifest import get_versions
@@ -202,44 +202,6 @@ def refresh_digests(plan: CampaignPlan, copier: AdvisorCopier, directory: Path) 
         if spec := experiment.spec:
             _assign_spec(experiment, spec, copier.compute_digest(spec.advisor, directory))
     return replace(plan, experiments=experiments)
-
-
-def find_plan_change(
-    previous: CampaignPlan, current: CampaignPlan, started_ids: Collection[str] | None = None
-) -> str | None:
-    """Describe a change that rules out resuming.
-
-    Adding experiments or trials, or correcting an invalid one, does not. Nor does correcting an
-    external advisor, as long as none of `started_ids`, the experiments with results, used its
-    files. None stands for all ids.
-    """
-    if previous.code_digest != current.code_digest:
-        return "the code of gact changed"
-    if len(previous.experiments) > len(current.experiments):
-        return (
-            f"the number of experiments fell from {len(previous.experiments)} "
-            f"to {len(current.experiments)}"
-        )
-    if started_ids is None:
-        started_ids = {item.id for item in previous.experiments}
-    used_digests = {item.advisor_digest for item in previous.experiments if item.id in started_ids}
-    for old, new in zip(previous.experiments, current.experiments, strict=False):
-        change = old.spec and new.spec and find_relaxed_limit(old.spec, new.spec, new.runtime)
-        if change and old.id in started_ids:
-            return f"{change} in {old.id}"
-        if old.spec is None or (old.id, old.input_digest) == (new.id, new.input_digest):
-            continue
-        is_advisor_correction = (
-            old.spec.advisor.is_external
-            and old.id not in started_ids
-            and old.control_id == new.control_id
-            and (old.advisor_digest == new.advisor_digest or old.advisor_digest not in used_digests)
-        )
-        if not is_advisor_correction:
-            is_same_spec = (old.id, old.spec, old.runtime) == (new.id, new.spec, new.runtime)
-            subject = "advisor's files" if is_same_spec else "specification"
-            return f"the {subject} of {old.id} changed" + (f" ({new.error})" if new.error else "")
-    return None
 
 
 def _read_entry(

@@ -7,16 +7,11 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from gact.advisors.hosting.copies import AdvisorCopier
+from gact.campaign.extension import find_plan_change
 from gact.campaign.jobs import Job, build_jobs
 from gact.campaign.layout import EXPERIMENTS_DIRECTORY, is_campaign_directory
 from gact.campaign.limits import has_other_limits, remove_limits
-from gact.campaign.plan import (
-    CampaignPlan,
-    PlannedExperiment,
-    find_plan_change,
-    read_plan,
-    refresh_digests,
-)
+from gact.campaign.plan import CampaignPlan, PlannedExperiment, read_plan, refresh_digests
 from gact.campaign.run_links import list_replicate_owners
 from gact.campaign.run_summaries import has_damaged_verdict
 from gact.errors import GactError, InputError

@@ -59,26 +59,28 @@ def start_standing_cluster(
     from gact.runtime.launcher import inspection
     from gact.spec.advisor_consent import require_cluster_consent
     from gact.standing import cluster as standing
-    from gact.standing import directory as standing_directory
+    from gact.standing.advisor import list_advisor_warnings, prepare_advisor
+    from gact.standing.creation import create_standing_cluster
+    from gact.standing.directory import lock_cluster, read_settings
     from gact.transport.congestion_control import list_algorithm_warnings
     from gact.transport.membership import is_cluster_directory
 
     with ExitStack() as locks:
         if is_new := not is_cluster_directory(directory):
             spec = _build_spec(directory, None, node_count, advisor, spec_path, assignments)
-            cluster = standing_directory.create_standing_cluster(directory, spec, locks)
-            spec = standing_directory.read_settings(cluster).spec
+            cluster = create_standing_cluster(directory, spec, locks)
+            spec = read_settings(cluster).spec
         else:
-            cluster = standing_directory.lock_cluster(directory, locks)
-            stored_spec = standing_directory.read_settings(cluster).spec
+            cluster = lock_cluster(directory, locks)
+            stored_spec = read_settings(cluster).spec
             spec = _build_spec(directory, stored_spec, node_count, advisor, spec_path, assignments)
             if spec_path is None and spec.advisor != stored_spec.advisor:  # it is tried at once
                 require_cluster_consent(spec.advisor, stored_spec.advisor, cluster.path)
-            spec = standing_directory.prepare_advisor(cluster, spec)
+            spec = prepare_advisor(cluster, spec)
         nodes = inspection.list_local_nodes(cluster, host)
         standing.start_cluster(cluster, spec, nodes, is_new, wait, is_first_start, should_unfence)
     typer.echo(f"{len(nodes)} of {cluster.config.node_count} nodes are up on this host.", err=True)
-    _print_warnings(standing_directory.list_advisor_warnings(cluster, should_verify_copy=True))
+    _print_warnings(list_advisor_warnings(cluster, should_verify_copy=True))
     _print_warnings(list(filter(None, [spec.describe_simulated_hardware()])))
     if spec.live.has_real_links:
         _print_warnings(list_algorithm_warnings(spec.network.congestion_control))
@@ -93,7 +95,7 @@ def create_directory(
     assignments: SetOption = None,
 ) -> None:
     """Create a cluster directory without starting it, to copy it to several hosts."""
-    from gact.standing.directory import create_standing_cluster
+    from gact.standing.creation import create_standing_cluster
 
     spec = _build_spec(directory, None, node_count, advisor, spec_path, assignments)
     create_standing_cluster(directory, spec)
@@ -109,7 +111,7 @@ def show_cluster_status(
     import msgspec
 
     from gact.runtime.launcher.inspection import inspect_nodes, list_local_nodes
-    from gact.standing.directory import list_advisor_warnings
+    from gact.standing.advisor import list_advisor_warnings
     from gact.standing.health import HALT_PREFIX, describe_halt, list_node_warnings
     from gact.transport.membership import ClusterDirectory
 

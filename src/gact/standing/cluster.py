@@ -28,14 +28,12 @@ from gact.runtime.launcher.provisioning import LOG_DIRECTORY
 from gact.runtime.live.launch import NodeLaunch
 from gact.spec.experiment import ExperimentSpec
 from gact.spec.plugins.consent import require_consent
+from gact.standing.advisor import has_advisor_failed
 from gact.standing.directory import (
     StandingSettings,
-    check_compatibility,
     check_public_keys,
-    has_advisor_failed,
     is_one_host,
     read_settings,
-    update_network_constants,
     write_settings,
 )
 from gact.standing.fences import write_fences
@@ -48,6 +46,7 @@ from gact.standing.health import (
 )
 from gact.standing.history_check import check_one_history
 from gact.standing.peer_queries import query_time_zero_ns
+from gact.standing.reconfiguration import check_compatibility, update_network_constants
 from gact.standing.start_checks import (
     prepare_start,
 )

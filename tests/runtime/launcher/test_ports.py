@@ -7,7 +7,7 @@ import pytest
 from gact.errors import RunError
 from gact.runtime.launcher import ports
 from gact.spec.experiment import ExperimentSpec
-from gact.standing.directory import create_standing_cluster
+from gact.standing.creation import create_standing_cluster
 
 HOST = "127.0.0.1"
 

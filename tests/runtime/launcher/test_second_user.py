@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from gact.errors import RunError
 from gact.runtime.launcher.inspection import inspect_nodes
 from gact.spec.loading import build_experiment
-from gact.standing.directory import create_standing_cluster
+from gact.standing.creation import create_standing_cluster
 from gact.standing.health import describe_halt, list_node_warnings
 
 
