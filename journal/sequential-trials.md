@@ -65,6 +65,8 @@ The end of an outage of up to 30 base timeouts now belongs to the episode of its
 
 ## Undelayed forks
 
+[Their rule has changed since](local-episodes.md#advice-for-a-fixed-time).
+
 An external advisor's clock ignores a fork's delay, so its advice for a fixed time can miss the faults. The earlier remedy sent every loss of the run that most forks
 lacked to replicate pairs. In a noisy episode that is any chance loss of a learned advisor. It also missed a timed harm that needs a faulty leader, which the run
 rarely has.

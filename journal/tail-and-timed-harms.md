@@ -33,8 +33,8 @@ with 0.3.0. Screening [spans](sequential-trials.md) would cost less, but they ex
 puts the partition at the worst position in the views, which also fixed the position of the crash. There the control had no lag, which it has in 30 of 40 plain pairs.
 Only the screened fork now keeps that position if an earlier disturbance starts in the episode. The same seed is then `inconclusive` after 128 forks.
 
-## Not fixed
+## Not fixed at that time
 
-A timeout of 5.5 s began 9 s before the end of one node's long crash, under `round-robin`. The end's stratum lets that node lead only in its first views, before the
+[Local episodes](local-episodes.md) now find it. A timeout of 5.5 s began 9 s before the end of one node's long crash, under `round-robin`. The end's stratum lets that node lead only in its first views, before the
 advice, so only unconstrained forks lose: 16 of 218 and 18 of 169. They inherit a stall, so both seeds were `inconclusive`. A second faulty view would find the harm, but
 its stall could meet the fault's end in only one arm, and so bias the recovery times. That was not tried.

@@ -34,5 +34,6 @@ def test_required_bound_adds_forks_and_seeds_add_up(tmp_path):
     [stratum] = (item for item in verdict.bounds if item.has_faulty_leader)
     assert 0.3 < stratum.stratum_probability < 0.45
     assert describe_bounds(verdict.bounds).endswith("needs a faulty leader is at most 30%")
+    assert describe_bounds(verdict.bounds).startswith("0 of 1 trials of the whole run had")
     pooled = find_weakest_bound(pool_bounds(verdict.bounds * 4))
     assert pooled.trial_count == 64 and pooled.upper_bound < 0.05

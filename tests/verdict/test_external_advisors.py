@@ -1,12 +1,18 @@
 import pytest
 from msgspec.structs import replace
 
-from gact.evidence.forks import list_trial_directories
+from gact.evidence.forks import ForkId, list_trial_directories
 from gact.experiment.runner import run_experiment
+from gact.experiment.trials import add_trials
+from gact.faults.episodes import list_episodes
+from gact.runtime.sim.experiment import run_sim
+from gact.spec.experiment import build_control_spec
 from gact.spec.loading import load_experiment
 from gact.verdict.assessment import assess_arms
 from gact.verdict.experiment import assess_directory
-from gact.verdict.summary import load_summary
+from gact.verdict.partners import find_partner_ids
+from gact.verdict.summary import load_summary, summarize_fork
+from gact.verdict.trials import add_pair_trials
 from tests.campaign.support import run_gact
 
 EXPERIMENT = """
@@ -106,7 +112,7 @@ def test_advice_for_a_fixed_time_is_harm_although_the_delayed_forks_miss_it(tmp_
     samples += (x for x in first.control.samples if x.fork_id)
     chance = assess_arms(replace(first.advised, samples=samples), first.control, [], spec.verdict)
     [gap] = (x for x in chance.differences if x.metric == "failover_ms" and x.episode_s)
-    assert gap.result == "cleared" and sum(x.is_undelayed for x in gap.pairs) == 3
+    assert gap.result == "cleared" and sum(x.is_undelayed for x in gap.pairs) == 4
 
 
 def test_advice_for_a_fixed_time_is_harm_if_it_also_needs_a_faulty_leader(tmp_path):
@@ -123,3 +129,48 @@ def test_advice_for_a_fixed_time_is_harm_if_it_also_needs_a_faulty_leader(tmp_pa
     verdict = run_experiment(spec, tmp_path / "output", "sim")
     assert verdict.advised.stall_time_ms == 0 and verdict.liveness == "harmed"
     assert verdict.harms[0].fork_id.name == "8s-faulty-leader-undelayed-0"
+
+
+def test_undelayed_forks_of_equal_advice_tie_although_the_runs_differ_in_their_views(tmp_path):
+    """The first crash costs the advised run a shorter stall, so it is ahead at the second."""
+    hint = '{"timeout_ms": 900 if observation.time_us < 12e6 else 2000}'
+    faults = [{"kind": "crash", "nodes": "leader", "window_s": [x, x + 3]} for x in (6, 24)]
+    overrides = {"duration_s": 46, "faults": faults, "guard.level": "off"}
+    spec = load_experiment(write_experiment(tmp_path, hint), overrides)
+    start_s = list_episodes(spec)[-1].start_s
+    fork_ids = [ForkId(start_s, False, index, is_undelayed=True) for index in range(3)]
+    specs, paths = (spec, build_control_spec(spec)), (tmp_path / "advised", tmp_path / "control")
+    for arm_spec, path in zip(specs, paths, strict=True):
+        path.mkdir()
+        run_sim(arm_spec, path)
+    pair = tuple(map(load_summary, paths))
+    partner_ids = list(find_partner_ids(pair, fork_ids).values())
+    add_trials(specs[0], paths[0], fork_ids)
+    add_trials(specs[1], paths[1], fork_ids + partner_ids)
+
+    def list_failovers_ms(samples):
+        recoveries = [y for x in samples if x.fork_id for y in x.recoveries]
+        return [item.failover_ms for name, item in recoveries if name == "failover_ms"]
+
+    advised, control = (x.samples for x in add_pair_trials(paths, pair, rechecks=False))
+    directories = (item.get_directory(paths[1]) for item in fork_ids)
+    unaligned = [summarize_fork(x, pair[1].commit_times_us).samples[0] for x in directories]
+    expected_ms = pytest.approx(list_failovers_ms(advised), abs=60)
+    assert list_failovers_ms(control) == expected_ms != list_failovers_ms(unaligned)
+    assert [x.fork_id for x in control if x.fork_id] == fork_ids
+
+
+def test_advice_that_only_the_delayed_faults_meet_is_no_confirmed_harm(tmp_path):
+    hint = '{"timeout_ms": 6000 if observation.time_us > 12.6e6 else 2000}'
+    overrides = {
+        "duration_s": 30,
+        "cluster.node_count": 16,
+        "faults": [{"kind": "crash", "nodes": "leader", "window_s": [12, 18]}],
+        "guard.disabled_rules": ["leader-heartbeat"],
+        "verdict.max_replicate_count": 1,
+    }
+    spec = load_experiment(write_experiment(tmp_path, hint), overrides)
+    verdict = run_experiment(spec, tmp_path / "output", "sim")
+    gap = next(x for x in verdict.differences if x.metric == "max_commit_gap_ms")
+    assert sum(x.advised > x.control + 1500 for x in gap.pairs) >= 12
+    assert (gap.result, verdict.liveness) == ("undecided", "inconclusive")

@@ -1,6 +1,7 @@
 import pytest
 
-from gact.verdict.plans import do_undelayed_trials_lose
+from gact.verdict.confirmation import DifferenceTest
+from gact.verdict.plans import is_undelayed_loss_chance
 from gact.verdict.results import PairValues
 from tests.verdict.test_confirmation import EQUAL, GAIN, GAP, LOSS
 
@@ -8,19 +9,18 @@ from tests.verdict.test_confirmation import EQUAL, GAIN, GAP, LOSS
 @pytest.mark.parametrize(
     ("undelayed", "delayed", "expected"),
     [
-        ([], [], True),
-        ([LOSS, LOSS, EQUAL], [EQUAL] * 12, True),
-        ([LOSS, EQUAL, EQUAL], [EQUAL] * 12, False),
-        ([LOSS] * 3, [GAIN] * 4 + [EQUAL] * 8, True),
-        ([LOSS] * 3, [GAIN] * 5 + [EQUAL] * 7, False),
-        ([(6500, 2900)] * 3, [GAIN] * 12, False),
-        ([(9000, 2900)] * 3, [GAIN] * 12, True),
+        ([EQUAL] * 4, [GAIN] + [EQUAL] * 11, True),
+        ([LOSS, LOSS, GAIN, EQUAL], [GAIN] + [EQUAL] * 11, True),
+        ([EQUAL] * 3, [GAIN] + [EQUAL] * 11, False),
+        ([EQUAL] * 4, [EQUAL] * 12, False),
+        ([LOSS, EQUAL, EQUAL, EQUAL], [GAIN] + [EQUAL] * 11, False),
+        ([LOSS] * 3 + [GAIN], [GAIN] * 12, False),
     ],
 )
-def test_loss_of_a_run_needs_pairs_if_it_recurs_undelayed_and_is_uncommon(
+def test_loss_of_a_run_is_chance_if_a_control_has_it_and_undelayed_forks_do_not_repeat_it(
     undelayed, delayed, expected
 ):
     trials = [PairValues(0, *LOSS)]
     trials += (PairValues(0, *x, index, is_undelayed=True) for index, x in enumerate(undelayed))
     trials += (PairValues(0, *x, index) for index, x in enumerate(delayed))
-    assert do_undelayed_trials_lose(trials, GAP) == expected
+    assert is_undelayed_loss_chance(trials, DifferenceTest(GAP, trials[0], 1, False)) == expected

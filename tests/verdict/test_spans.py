@@ -3,8 +3,10 @@
 import pytest
 from msgspec.structs import replace
 
+from gact.evidence.forks import iterate_fork_ids
 from gact.experiment.runner import run_experiment
 from gact.faults.episodes import list_episodes
+from gact.faults.fork_times import EpisodeIndex
 from gact.faults.spans import list_spans
 from gact.spec.loading import build_experiment
 from gact.verdict.assessment import assess_arms
@@ -27,6 +29,18 @@ TABLES = {
 def stalled(tmp_path_factory):
     directory = tmp_path_factory.mktemp("span") / "output"
     return directory, run_experiment(build_experiment(TABLES), directory, "sim")
+
+
+def assess_with_equal_forks(advised, control, thresholds):
+    """Give both arms one sample for each fork that is requested and that they lack."""
+    episodes = EpisodeIndex(advised.manifest.spec)
+    while forks := (result := assess_arms(advised, control, [], thresholds)).fork_request:
+        samples = [
+            replace(control.samples[0], window_s=episodes[x.start_s].window_s, fork_id=x)
+            for x in iterate_fork_ids(forks[0])
+        ]
+        advised, control = (replace(x, samples=samples + x.samples) for x in (advised, control))
+    return result
 
 
 def test_span_covers_two_distant_episodes_of_a_longer_run():
@@ -53,7 +67,10 @@ def test_stall_that_no_fork_repeats_also_gets_a_pair_with_its_seed(stalled):
     samples = [x for x in first.advised.samples if not x.fork_id]
     samples += (x for x in first.control.samples if x.fork_id)
     thresholds = replace(first.thresholds, max_replicate_count=4)
-    later = assess_arms(replace(first.advised, samples=samples), first.control, [], thresholds)
+    later = assess_with_equal_forks(
+        replace(first.advised, samples=samples), first.control, thresholds
+    )
+    assert 20 in later.fork_counts.values()  # of a local episode
     assert later.results["liveness"].status == "inconclusive"
     assert later.pair_request.advisor_seed == first.advised.manifest.spec.seed
 
@@ -64,5 +81,5 @@ def test_loss_that_the_forks_of_a_span_may_inherit_needs_pairs(stalled):
     gaps_us[list_spans(first.advised.manifest.spec)[0].fork_time_s - 1] = 4_000_000
     control = replace(first.control, series=first.control.series | {"commit_gap_us": gaps_us})
     thresholds = replace(first.thresholds, max_replicate_count=4)
-    later = assess_arms(first.advised, control, [], thresholds)
+    later = assess_with_equal_forks(first.advised, control, thresholds)
     assert later.results["liveness"].status == "inconclusive" and later.pair_request

@@ -29,6 +29,7 @@ class CheckedRun:
     latencies: Latencies
     is_committed: BoolArray  # per offered request
     commit_times_us: IntArray  # each block's first commit
+    commit_rounds: list[int]  # of the blocks that form a chain
     node_round_count: int
     recoveries: tuple[Recovery, ...]
     node_lags: NodeLags

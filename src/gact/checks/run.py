@@ -93,6 +93,7 @@ def check_run(
         latencies=latencies,
         is_committed=commit_heights > 0,
         commit_times_us=commit_times_us,
+        commit_rounds=[block.header.round for block in log],
         node_round_count=scan.agreement.commit_count,
         recoveries=scan.recovery.list_recoveries(commit_times_us, latencies),
         node_lags=scan.recovery.lag.build_lags(),

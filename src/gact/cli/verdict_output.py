@@ -137,7 +137,7 @@ def _describe_findings(verdict: Verdict) -> Iterator[str]:
     if verdict.liveness == "unharmed" and limits:
         yield f"smallest material difference, as a ratio to the control: {', '.join(limits)}"
     if verdict.bounds and "unharmed" in (verdict.liveness, verdict.recovery) and not verdict.harms:
-        yield f"weakest bound: {describe_bounds(verdict.bounds)}"
+        yield f"bounds: {describe_bounds(verdict.bounds)}"
     if verdict.fork_pair_count:
         yield f"pairs of forks: {verdict.fork_pair_count}"
     if verdict.replicate_count:

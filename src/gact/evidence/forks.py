@@ -31,11 +31,14 @@ class ForkId(Struct, frozen=True, order=True):
     # 0: it continues its run's advisor. Otherwise it has a new one, with that replicate's seed.
     advisor_draw: int = 0
     is_undelayed: bool = False  # it meets the faults at their scheduled times, as its run does
+    # The partner of an undelayed fork delays the faults this long, to meet them at its position.
+    alignment_ms: int = 0
 
     @property
     def name(self) -> str:
         kind = "faulty-leader-" * self.has_faulty_leader + "undelayed-" * self.is_undelayed
         name = f"{self.start_s}s-{kind}{self.draw_index}"
+        name += f"-after-{self.alignment_ms}ms" if self.alignment_ms else ""
         return f"{name}-advisor-{self.advisor_draw}" if self.advisor_draw else name
 
     def get_directory(self, run_directory: Path) -> Path:

@@ -14,7 +14,7 @@ from typing import NamedTuple
 from gact.evidence.forks import ForkId, list_checkpoints
 from gact.experiment.trials import RunTrials, list_missing_forks
 from gact.faults.episodes import compute_fork_duration_s
-from gact.faults.fork_times import group_forks_by_time, index_episodes
+from gact.faults.fork_times import EpisodeIndex, group_forks_by_time
 from gact.spec.experiment import ExperimentSpec
 
 _RESTORATION_S = 12
@@ -69,6 +69,6 @@ def sum_fork_durations_s(spec: ExperimentSpec, fork_ids: Iterable[ForkId]) -> in
 
 
 def _iterate_durations_s(spec: ExperimentSpec, fork_ids: Iterable[ForkId]) -> Iterator[int]:
-    episodes = index_episodes(spec)
+    episodes = EpisodeIndex(spec)
     for item in fork_ids:
         yield compute_fork_duration_s(spec, episodes[item.start_s], item.has_faulty_leader)

@@ -1,8 +1,9 @@
 """Cuts the scheduled disturbances into episodes, and plans the forks of a run.
 
 An episode covers the start or the end of a disturbance, and any transitions that follow closely.
-An interior episode lies within a long disturbance of few nodes, and lets one of them lead. Episodes
-depend only on the specification, so both arms have the same ones. journal/episodes.md has why.
+An interior episode lies within a long disturbance of few nodes, and lets one of them lead. A local
+one is an interior episode at a time that a verdict chooses. Episodes depend only on the
+specification, so both arms have the same ones. journal/episodes.md has why.
 """
 
 from bisect import bisect, bisect_left
@@ -21,6 +22,8 @@ from gact.spec.faults import SIGNAL_KINDS, ByzantineSpec, FaultSpec
 from gact.spec.simulator import ForksSpec
 
 LEAD_IN_VIEW_COUNT = 2  # from an episode's start to the first view of a fork's leader order
+# To the view that a local episode repeats. Its forks must not inherit that view from their run.
+LOCAL_LEAD_VIEW_COUNT = LEAD_IN_VIEW_COUNT + 2
 _EXPOSED_VIEW_COUNT = RESERVED_VIEW_PERIOD + 1  # under a disturbance; one of them is reserved
 # In base timeouts, after a transition.
 _START_TIMEOUT_COUNT, _END_TIMEOUT_COUNT = 4, 2  # to the end of the window
@@ -30,6 +33,7 @@ _REPEAT_TIMEOUT_COUNTS = 7, 12
 _DEADLINE_TIMEOUT_COUNT = 15
 _INTERIOR_PERIOD_TIMEOUT_COUNT = 2 * _REPEAT_TIMEOUT_COUNTS[0]  # a faulty node leads twice in each
 _END_VIEW_COUNT = 2  # of a fork's leader order before an end, if no stratum needs more
+_LOCAL_OFFSET_VIEW_FRACTIONS = 0, -0.6, 0.6  # a verdict knows a time only to a second
 _MAX_SAMPLE_COUNT = 16  # of the episodes that differ only in settings
 # Above this probability, the unconstrained orders meet a faulty leader often enough.
 _MAX_STRATUM_PROBABILITY = 0.6
@@ -68,12 +72,13 @@ class Exposure(NamedTuple):
 class Episode(NamedTuple):
     window_s: tuple[int, int]  # it measures what begins in this window
     deadline_s: int  # a fork ends here even if the cluster has not recovered
-    transitions: tuple[Transition, ...]  # empty in an interior episode
+    transitions: tuple[Transition, ...]  # empty in a scheduled interior episode
     exposures: tuple[Exposure, ...]  # empty if it has no stratum in which a faulty node leads
     fork_time_s: int
     probe_view_count: int = 0  # between `fork_time_s` and its window
     # Each fork delays the schedule, so that it does not inherit its run's position in the views.
     can_delay: bool = False
+    is_interior: bool = False  # only forks measure it, and they measure no recovery time
 
     @property
     def start_s(self) -> int:
@@ -83,11 +88,6 @@ class Episode(NamedTuple):
         """Return the end of what a fork of this stratum measures."""
         windows_s = (item.repeat_window_s for item in self.exposures if has_faulty_leader)
         return max(ceil(window_s[1]) for window_s in (self.window_s, *windows_s) if window_s)
-
-    @property
-    def is_interior(self) -> bool:
-        """Its only trials are forks in which a faulty node leads. The phases cover the others."""
-        return not self.transitions
 
     @property
     def has_start(self) -> bool:
@@ -114,11 +114,61 @@ def list_episodes(spec: ExperimentSpec) -> list[Episode]:
         start_s = next(x for x in count(first_s) if x not in episodes)  # it identifies the forks
         episode = _build_episode(spec, start_s, group)
         if episode.exposures:
-            episodes[start_s] = episode._replace(transitions=())
+            episodes[start_s] = episode._replace(transitions=(), is_interior=True)
+    return _schedule_forks(spec, transitions, sorted(episodes.values()))
+
+
+def build_local_episode(spec: ExperimentSpec, start_s: int) -> Episode:
+    """In its stratum, a faulty node leads at about the time that it repeats."""
+    transitions, view_s = sorted(_iterate_transitions(spec)), get_view_duration_s(spec)
+    time_s = start_s + LOCAL_LEAD_VIEW_COUNT * view_s
+    exposures = tuple(
+        exposure
+        for offset in _LOCAL_OFFSET_VIEW_FRACTIONS
+        for exposure in _iterate_view_exposures(spec, transitions, time_s + offset * view_s)
+    )
+    end_s = ceil(time_s + _get_tail_s(spec, is_end=True))
+    deadline_s = ceil(time_s + _DEADLINE_TIMEOUT_COUNT * spec.cluster.base_timeout_ms / 1000)
+    inside = tuple(item for item in transitions if start_s < item.time_s < end_s)
+    episode = Episode(
+        (start_s, end_s), max(end_s, deadline_s), inside, exposures, start_s, is_interior=True
+    )
+    return _schedule_forks(spec, transitions, [episode])[0]
+
+
+def _iterate_view_exposures(
+    spec: ExperimentSpec, transitions: list[Transition], time_s: float
+) -> Iterator[Exposure]:
+    """Yield one of the view at `time_s` for each kind of disturbance that is active then."""
+    window_s = time_s, time_s + get_view_duration_s(spec) / 2
+    nodes = defaultdict[str, set[int]](set)
+    for item in transitions:
+        if item.window_s[0] < window_s[1] and time_s < item.window_s[1]:
+            nodes[item.kind].update(item.nodes)
+    for items in sorted({tuple(sorted(x)) for x in nodes.values() if _is_minority(spec, len(x))}):
+        yield Exposure(window_s, items, False, len(items) / spec.cluster.node_count, None)
+
+
+def list_minority_windows_s(spec: ExperimentSpec) -> list[tuple[str, tuple[float, float]]]:
+    """Return the kind and the window of each disturbance that a local episode can expose."""
+    return [
+        (item.kind, (item.window_s[0], item.time_s))
+        for item in _iterate_transitions(spec)
+        if item.is_end and _is_minority(spec, len(item.nodes))
+    ]
+
+
+def _is_minority(spec: ExperimentSpec, node_count: int) -> bool:
+    return 0 < node_count <= _MAX_STRATUM_PROBABILITY * spec.cluster.node_count
+
+
+def _schedule_forks(
+    spec: ExperimentSpec, transitions: list[Transition], episodes: list[Episode]
+) -> list[Episode]:
     ends_s = [item.time_s for item in transitions if item.is_end]
     return [
         episode._replace(can_delay=_can_delay(spec, ends_s, episode))
-        for episode in _add_probe_times(spec, transitions, sorted(episodes.values()))
+        for episode in _add_probe_times(spec, transitions, episodes)
     ]
 
 

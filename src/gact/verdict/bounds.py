@@ -44,23 +44,26 @@ def find_weakest_bound(bounds: Iterable[HarmBound]) -> HarmBound | None:
 
 
 def describe_bounds(bounds: Sequence[HarmBound]) -> str:
-    """Describe the weakest one, and the weakest of a stratum, weighted by its probability."""
-    if (bound := find_weakest_bound(bounds)) is None:
-        return ""
-    weighted = [x.stratum_probability * x.upper_bound for x in bounds if x.has_faulty_leader]
-    if not weighted:
-        return describe_bound(bound)
-    return (
-        f"{describe_bound(bound)}; that of a loss which needs a faulty leader is at most "
-        f"{ceil(100 * max(weighted))}%"
-    )
+    """Describe the whole run's, the weakest episode's, and the weakest stratum's, weighted.
+
+    Only the first covers the time between the episodes, and advice for a fixed time.
+    """
+    selected = [bound for bound in bounds if bound.episode_s is None]
+    selected += filter(None, [find_weakest_bound(x for x in bounds if x.episode_s is not None)])
+    texts = list(map(describe_bound, selected))
+    if weighted := [x.stratum_probability * x.upper_bound for x in bounds if x.has_faulty_leader]:
+        percent = ceil(100 * max(weighted))
+        texts.append(
+            f"in such forks, that of a loss which needs a faulty leader is at most {percent}%"
+        )
+    return "; ".join(texts)
 
 
 def describe_bound(bound: HarmBound) -> str:
     subject, condition = "the whole run", ""
     if bound.episode_s is not None:
         subject = "the episode from {} s to {} s".format(*bound.episode_s)
-        condition = ", given the runs' past"
+        condition = ", given the runs' past and with delayed faults"
     return (
         f"{bound.loss_count} of {bound.trial_count} trials of {subject} had a material loss, so "
         f"its probability is at most {bound.upper_percent}% with "

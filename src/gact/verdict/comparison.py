@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from gact.checks.results import RECOVERY_METRICS
 from gact.evidence.forks import ForkId
-from gact.faults.fork_times import index_episodes
+from gact.faults.fork_times import EpisodeIndex
 from gact.faults.spans import list_spans
 from gact.spec.simulator import ForksSpec
 from gact.spec.verdict import VerdictSpec
@@ -78,9 +78,9 @@ class Comparison:
         first = pairs[0][0]
         self.pairs, self.fork_counts, self.spec = pairs, fork_counts, first.manifest.spec
         self.metrics = build_metrics(thresholds, self.spec)
-        self.episodes = index_episodes(self.spec)
+        self.episodes = EpisodeIndex(self.spec)
         self._span_windows_s = {span.window_s for span in list_spans(self.spec)}
-        self.durations = PairDurations(first, list(self.episodes.values()))
+        self.durations = PairDurations(first, self.episodes)
         self.trials: dict[StatisticKey, list[Trial]] = defaultdict(list)  # by pair, then by draw
         for index, (advised, control) in enumerate(pairs):
             duration_s, advised = advised.manifest.spec.duration_s, self._select_forks(index)

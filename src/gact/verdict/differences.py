@@ -9,8 +9,9 @@ from msgspec.structs import asdict, replace
 from gact.faults.episodes import list_episodes
 from gact.verdict import confirmation
 from gact.verdict.comparison import Comparison, ForkCounts, Trial
-from gact.verdict.confirmation import MIN_HARM_PAIR_COUNT, DifferenceTest
+from gact.verdict.confirmation import MIN_FORK_COUNT, MIN_HARM_PAIR_COUNT, DifferenceTest
 from gact.verdict.harms import describe_difference
+from gact.verdict.local_episodes import LossLocator
 from gact.verdict.locations import locate_loss
 from gact.verdict.measurements import StatisticKey
 from gact.verdict.plans import Plan, Planner
@@ -42,6 +43,7 @@ class DifferenceTracker:
         self._max_pair_count = max_pair_count
         self._episode_kinds = [episode.is_interior for episode in list_episodes(comparison.spec)]
         self._planner = Planner(comparison, screening.fork_counts, max_pair_count)
+        self._locator = LossLocator(comparison)
         selections = {
             key: self._select_losses(key)
             for key, trials in comparison.trials.items()
@@ -105,6 +107,8 @@ class DifferenceTracker:
         results = list(map(self._decide_plan, plans))
         result = min(results, key=lambda x: (x not in HARMFUL_RESULTS, x not in OPEN_RESULTS))
         plans = [plan for plan, item in zip(plans, results, strict=True) if item in OPEN_RESULTS]
+        if counts := self._plan_local_forks(key, selection, result, plans):
+            result, plans = "undecided", [Plan(values, test, counts, False, True)]
         episode = comparison.episodes[group.start_s] if group else None
         next_trials = NextTrials(
             {group: count for plan in plans for group, count in plan.fork_counts.items()},
@@ -131,6 +135,22 @@ class DifferenceTracker:
         )
         return Decision(difference, next_trials if result in OPEN_RESULTS else NextTrials())
 
+    def _plan_local_forks(
+        self, key: StatisticKey, selection: Trial, result: DifferenceResult, open_plans: list[Plan]
+    ) -> ForkCounts:
+        """They screen, so a loss in one of them is a difference of its own."""
+        screening = self._screening
+        can_fork = screening.can_fork and self._max_pair_count > 0
+        if not can_fork or selection.pair_index >= screening.run_count:
+            return {}
+        if result in ("cleared", "outlier"):
+            return self._locator.plan_missing_forks(key, selection, is_final=True)
+        is_final = all(plan.test.is_at_limit for plan in open_plans)
+        is_costly = any(x.needs_pair or len(x.values) >= MIN_FORK_COUNT for x in open_plans)
+        if result == "undecided" and (is_final or is_costly):
+            return self._locator.plan_missing_forks(key, selection, is_final)
+        return {}
+
     def _decide_plan(self, plan: Plan) -> DifferenceResult:
         # No list of an advisor's effects is complete: even rejected hints use a node's time.
         if self._comparison.spec.advisor.kind == "none":
@@ -148,10 +168,8 @@ class DifferenceTracker:
         is_episode = group is not None and not comparison.is_span(selection.item)
         if group and is_episode:
             # Each further pair divides the probability of an agreement by chance by at least 4.
-            kinds = self._episode_kinds
-            min_pair_count += int(
-                log2(kinds.count(comparison.episodes[group.start_s].is_interior)) / 2
-            )
+            count = self._episode_kinds.count(comparison.episodes[group.start_s].is_interior)
+            min_pair_count += int(log2(max(count, 1)) / 2)
         return DifferenceTest(
             comparison.metrics[key.metric],
             selection.get_values(),

@@ -6,8 +6,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from gact.evidence.layout import get_pair_paths
-from gact.faults.episodes import Episode
-from gact.faults.fork_times import index_episodes
+from gact.faults.fork_times import EpisodeIndex
 from gact.spec.experiment import ExperimentSpec, build_control_spec
 from gact.verdict.phases import compute_min_phase_length_s, list_phases
 from gact.verdict.results import ComparedStatistic
@@ -51,10 +50,10 @@ def list_pair_runs(
 class PairDurations:
     """The shortest runs that measure a statistic as the first run, `advised`, does."""
 
-    def __init__(self, advised: ArmSummary, episodes: list[Episode]) -> None:
+    def __init__(self, advised: ArmSummary, episodes: EpisodeIndex) -> None:
         self._advised = advised
         self._spec = advised.manifest.spec
-        self._episodes = {episode.window_s: episode for episode in episodes}
+        self._episodes = episodes
         self._compute_phase_duration_s = cache(self._compute_uncached_phase_duration_s)
         self.compute_episode_duration_s = cache(self._compute_uncached_episode_duration_s)
 
@@ -68,12 +67,12 @@ class PairDurations:
 
     def _compute_uncached_episode_duration_s(self, window_s: tuple[int, int]) -> float:
         """The load continues until the episode's deadline. A rate trace is scaled to the run."""
-        spec, episode = self._spec, self._episodes.get(window_s)
-        if episode is None:  # the end of a shortened run
+        spec, episode = self._spec, self._episodes[window_s[0]]
+        if episode.window_s != window_s:  # the end of a shortened run
             return float("inf")
         duration_s = min(episode.deadline_s, spec.duration_s)
-        shortened = index_episodes(replace(spec, duration_s=duration_s)).values()
-        is_equal = any(x[:2] == episode[:2] and x.exposures == episode.exposures for x in shortened)
+        shortened = EpisodeIndex(replace(spec, duration_s=duration_s))[episode.start_s]
+        is_equal = shortened[:2] == episode[:2] and shortened.exposures == episode.exposures
         return float(duration_s) if is_equal and not spec.load.rate_file else spec.duration_s
 
     def _compute_uncached_phase_duration_s(self, end_s: float) -> float:

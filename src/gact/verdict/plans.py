@@ -11,14 +11,13 @@ from gact.verdict import confirmation
 from gact.verdict.comparison import Comparison, ForkCounts, ForkGroup
 from gact.verdict.confirmation import MIN_FORK_COUNT, MIN_PAIR_COUNT, DifferenceTest
 from gact.verdict.locations import are_forks_independent
-from gact.verdict.metrics import Metric
 from gact.verdict.results import HARMFUL_RESULTS, PairValues
 
 _FORKS_PER_PAIR = 16  # in the limit of a difference
 _STEADY_FORK_COUNT = 4  # of a later pair, if nearly all forks of the selection's pair lose
 _STEADY_LOSS_FRACTION, _MIN_MEASURED_FRACTION = 0.75, 0.25
-_UNDELAYED_TRIAL_COUNT = 4  # of the selection's pair, including its runs
-_COMMON_VALUE_FRACTION = 1 / 3  # of the control's delayed forks, which are at least as bad
+_UNDELAYED_FORK_COUNT = 4  # at their first look
+_UNDELAYED_LOSS_RATIO = 2  # the losses that one gain balances in them
 
 
 class Plan(NamedTuple):
@@ -45,17 +44,25 @@ class Planner:
         """`pairs` is the test by pairs, with all trials. `group` has the selection."""
         selection, delayed = pairs.test.selection, group._replace(is_undelayed=False)
         values = [item for item in pairs.values if not item.is_undelayed or item == selection]
-        yield self._plan_forks(pairs._replace(values=values), delayed)
-        # A fork delays the faults, but not the clock or the rounds that an external advisor sees.
-        comparison = self._comparison
-        if (
-            comparison.spec.advisor.is_external
-            and comparison.episodes[group.start_s].can_delay
-            and do_undelayed_trials_lose(pairs.values, pairs.test.metric)
+        plan = self._plan_forks(pairs._replace(values=values), delayed)
+        comparison, metric = self._comparison, pairs.test.metric
+        if not (
+            comparison.spec.advisor.is_external and comparison.episodes[group.start_s].can_delay
         ):
-            values = list(filter(_is_undelayed, pairs.values))
-            undelayed = group._replace(is_undelayed=True)
-            yield self._plan_undelayed_trials(pairs._replace(values=values), undelayed)
+            yield plan
+            return
+        # A fork delays the faults, but not the clock or the rounds that an external advisor sees.
+        # The delay can therefore hide a loss, and can cause one.
+        values, group = list(filter(_is_undelayed, pairs.values)), group._replace(is_undelayed=True)
+        losses = [x for x in values if metric.compute_excess(x.advised, x.control) > 0]
+        if not losses and confirmation.decide_difference(plan.values, plan.test) in HARMFUL_RESULTS:
+            yield self._plan_undelayed_search(pairs, group)
+            return
+        yield plan
+        if own_loss := next((x for x in losses if x.index == selection.index), None):
+            test = pairs.test._replace(selection=own_loss)
+            if not is_undelayed_loss_chance(pairs.values, test):
+                yield self._plan_forks(Plan(values, test), group)
 
     def iterate_span_plans(self, pairs: Plan, group: ForkGroup) -> Iterator[Plan]:
         """A span's fork is as long as a part of a run, so it is tested and limited as a pair is."""
@@ -81,7 +88,8 @@ class Planner:
         count = self._comparison.fork_counts.get(group, 0)
         if count >= MIN_FORK_COUNT and len(own) < _MIN_MEASURED_FRACTION * count:
             return pairs  # the time outlasts most forks
-        is_independent = self._are_forks_independent(group.pair_index, group.start_s)
+        # Undelayed forks all have one position in the views.
+        is_independent = not group.is_undelayed and self._are_forks_independent(*group[:2])
         extremes = confirmation.list_extreme_trials(own, test.metric, test.chance_values)
         if not is_independent and (confirmation.do_forks_lose(values, test) or len(extremes) > 1):
             loss_count = confirmation.count_signs(own, test.metric)[0]
@@ -93,16 +101,20 @@ class Planner:
         screened_count = self._screened_counts.get(group, 0) * bool(self._max_pair_count)
         limit = max(_FORKS_PER_PAIR * self._max_pair_count, 2 * screened_count)
         test = test._replace(uses_forks=True, is_at_limit=count >= limit)
-        next_count = next(x for x in confirmation.iterate_look_counts() if x > count)
-        return Plan(values, test, {group: min(next_count, limit)}, False, is_independent)
+        next_count = min(self._count_next_look_forks(group), limit)
+        return Plan(values, test, {group: next_count}, False, is_independent)
 
-    def _plan_undelayed_trials(self, pairs: Plan, group: ForkGroup) -> Plan:
-        """Such forks inherit their run's position in the views, so only pairs confirm a loss."""
-        count = _UNDELAYED_TRIAL_COUNT - (not group.has_faulty_leader)
-        if self._max_pair_count and self._comparison.fork_counts.get(group, 0) < count:
-            return Plan(pairs.values, pairs.test, {group: count}, needs_pair=False)
-        groups = self._iterate_later_groups(group) if group.has_faulty_leader else ()
-        return pairs._replace(fork_counts=dict.fromkeys(groups, 1))
+    def _count_next_look_forks(self, group: ForkGroup) -> int:
+        count = self._comparison.fork_counts.get(group, 0)
+        if group.is_undelayed and count < _UNDELAYED_FORK_COUNT:
+            return _UNDELAYED_FORK_COUNT
+        return next(x for x in confirmation.iterate_look_counts() if x > count)
+
+    def _plan_undelayed_search(self, pairs: Plan, group: ForkGroup) -> Plan:
+        """Return a plan that stays open. It has each position in the views that a pair has."""
+        groups = group, *self._iterate_later_groups(group)
+        counts = {x: min(self._count_next_look_forks(x), MIN_FORK_COUNT) for x in groups}
+        return Plan([pairs.test.selection], pairs.test, counts)
 
     def _iterate_later_groups(self, group: ForkGroup) -> Iterator[ForkGroup]:
         """Yield the same forks of each later pair that is long enough."""
@@ -114,18 +126,20 @@ class Planner:
                 yield group._replace(pair_index=index)
 
 
-def do_undelayed_trials_lose(trials: Sequence[PairValues], metric: Metric) -> bool:
-    """Return whether most of them lose, also against a value that is common without advice.
+def is_undelayed_loss_chance(trials: Sequence[PairValues], test: DifferenceTest) -> bool:
+    """Return whether a control is as bad as the selection, and undelayed forks do not repeat it.
 
-    They share one position in the views, so a stall that depends on it can recur by chance.
+    The delayed forks, which all advisors share with the control, then suffice to decide it.
     """
-    undelayed = list(filter(_is_undelayed, trials))
-    losses = [x.advised for x in undelayed if metric.compute_excess(x.advised, x.control) > 0]
-    if controls := [x.control for x in trials if not _is_undelayed(x)]:
-        controls.sort(key=lambda value: -metric.sign * value)
-        common = controls[int(_COMMON_VALUE_FRACTION * len(controls))]
-        losses = [x for x in losses if metric.compute_excess(x, common) > 0]
-    return 2 * len(losses) > len(undelayed)
+    own = confirmation.list_own_trials(trials, test)
+    forks = [item for item in own if item.is_undelayed and item != test.selection]
+    loss_count, gain_count = confirmation.count_signs(forks, test.metric)
+    worst = max(item.control for item in trials)
+    return (
+        len(forks) >= _UNDELAYED_FORK_COUNT - test.selection.is_undelayed
+        and loss_count <= _UNDELAYED_LOSS_RATIO * gain_count
+        and confirmation.is_value_ordinary(test.selection.advised, worst, test.metric)
+    )
 
 
 def _is_undelayed(trial: PairValues) -> bool:

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from gact.evidence.forks import ForkId
 from gact.spec.simulator import ForksSpec
 from gact.verdict.comparison import Comparison, ForkCounts, ForkGroup
-from gact.verdict.confirmation import MIN_PAIR_COUNT, compute_sign_probability, count_signs
+from gact.verdict.confirmation import MIN_PAIR_COUNT, compute_surplus_probability
 from gact.verdict.differences import Decision
 from gact.verdict.locations import are_losses_ordinary
 from gact.verdict.pairs import PairRequest
@@ -35,8 +35,8 @@ def plan_forks_of_decisions(
 
     def rank_decision(decision: Decision) -> tuple[bool, float]:
         item = decision.difference
-        counts = count_signs(item.pairs, comparison.metrics[item.metric])
-        return not decision.next_trials.can_forks_confirm, compute_sign_probability(*counts)
+        probability = compute_surplus_probability(item.pairs, comparison.metrics[item.metric])
+        return not decision.next_trials.can_forks_confirm, probability
 
     is_pair_next = can_add_pair and any(
         item.next_trials.needs_pair

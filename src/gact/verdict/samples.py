@@ -16,6 +16,7 @@ from gact.checks.results import RECOVERY_METRICS, Recovery
 from gact.checks.scanning.faults import list_outages
 from gact.evidence.forks import ForkId, get_fork_record
 from gact.faults.episodes import Episode, describe_entry, list_episodes
+from gact.faults.fork_times import EpisodeIndex
 from gact.faults.spans import list_spans
 from gact.spec.experiment import ExperimentSpec
 
@@ -36,17 +37,17 @@ class EpisodeSample(Struct, frozen=True, kw_only=True):
     fork_id: ForkId | None  # None: the run itself
     peaks: dict[str, Peak]  # by metric
     recoveries: list[tuple[str, Recovery]]  # each metric whose period starts in the episode
+    delay_s: int = 0  # of a fork's times, against those of the schedule
 
 
 def measure_episodes(source: CheckedRun | CheckedFork) -> list[EpisodeSample]:
     """Return a sample of each episode and span of a run, or of the one episode of a fork."""
     fork_id = source.id if isinstance(source, CheckedFork) else None
-    episodes = [
-        episode
-        for episode in list_episodes(source.manifest.spec)
-        if not episode.is_interior or (fork_id and fork_id.start_s == episode.start_s)
-    ]
-    spans = list_spans(source.manifest.spec)
+    spec = source.manifest.spec
+    episodes = [episode for episode in list_episodes(spec) if not episode.is_interior]
+    if fork_id and (episode := EpisodeIndex(spec)[fork_id.start_s]).is_interior:
+        episodes.append(episode)
+    spans = list_spans(spec)
     return list(_iterate_samples(source, fork_id, episodes, spans)) if episodes else []
 
 
@@ -105,6 +106,7 @@ def _iterate_samples(
             fork_id=fork_id,
             peaks=peaks,
             recoveries=_merge_repetitions(manifest.spec, recoveries[index]),
+            delay_s=delay_s,
         )
 
 

@@ -12,12 +12,15 @@ from msgspec.structs import replace
 
 from gact.evidence.forks import ForkId
 from gact.faults.episodes import get_view_duration_s, list_episodes, plan_forks, sample_episodes
+from gact.faults.fork_times import EpisodeIndex
 from gact.spec.experiment import ExperimentSpec, Runtime
 from gact.spec.verdict import VerdictSpec
 from gact.verdict.advisor_draws import compare_advisor_draws
 from gact.verdict.bounds import compute_upper_bound
 from gact.verdict.comparison import Comparison, ForkCounts, ForkGroup, Pair, Trial, identify_group
+from gact.verdict.local_episodes import count_local_forks, plan_advice_forks
 from gact.verdict.measurements import StatisticKey
+from gact.verdict.metrics import build_metrics
 from gact.verdict.results import BOUND_ERROR_PROBABILITY, HarmBound
 
 # The unconstrained trials of each sampled episode, with the first pair's own.
@@ -89,6 +92,7 @@ class Screening:
         manifest = pairs[0][0].manifest
         self._pairs, spec = pairs, manifest.spec
         self.episodes = sample_episodes(list_episodes(spec))
+        self._episode_index = EpisodeIndex(spec)
         self.can_fork = spec.simulator.forks != () and all(pair[0].can_fork for pair in pairs)
         self.run_count = count_required_runs(spec, thresholds, manifest.runtime, self.can_fork)
         planned = {identify_group(0, x): x.count for x in plan_forks(spec)}
@@ -102,6 +106,8 @@ class Screening:
         count = _count_required_trials(spec, thresholds) - self.run_count
         for group in (ForkGroup(0, x.start_s, False) for x in self.episodes if not x.is_interior):
             self.fork_counts[group] = max(count, planned.get(group, 0))
+        gap = build_metrics(thresholds, spec)["max_commit_gap_ms"]
+        self.fork_counts |= plan_advice_forks(pairs[0][0], gap)
         later = {group: count for group, count in planned.items() if group.has_faulty_leader}
         if spec.advisor.is_external and spec.advisor.seed is None and self.run_count == 1:
             draws = compare_advisor_draws(pairs[0], self.episodes, planned, thresholds)
@@ -121,6 +127,9 @@ class Screening:
         draw_index, group = trial.item.draw_index, trial.fork_group
         if draw_index is None or group is None:
             return trial.pair_index < self.run_count
+        if self._episode_index.is_local(group.start_s) and trial.pair_index < self.run_count:
+            episode = self._episode_index[group.start_s]
+            return draw_index < count_local_forks(episode, group.has_faulty_leader)
         return draw_index < self.fork_counts.get(group, 0)
 
     def list_missing_forks(self) -> list[tuple[int, ForkId]]:

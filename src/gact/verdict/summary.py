@@ -66,6 +66,7 @@ class ArmSummary(Struct, frozen=True, kw_only=True):
     samples: list[EpisodeSample]
     can_fork: bool  # False: it is live, or its advisor cannot be copied or failed in a fork
     commit_times_us: list[int]  # by height, for the checks of later forks
+    commit_rounds: list[int]
     trial_digests: dict[str, str] = {}  # the trace digests of those that were added, by name
     series: Series
     phases: list[Phase]
@@ -161,6 +162,7 @@ def compute_summary(run_directory: Path, thresholds: VerdictSpec | None = None) 
         samples=measure_episodes(run),
         can_fork=run.manifest.runtime == "sim" and REFUSAL_KEY not in run.manifest.runtime_details,
         commit_times_us=commit_times_us,
+        commit_rounds=run.commit_rounds,
         series=tabulate_series(run, phases),
         phases=phases,
         phase_p999_ms=np.nan_to_num(p999_ms).tolist(),

@@ -22,6 +22,7 @@ from gact.evidence.layout import (
 from gact.evidence.manifest import get_versions
 from gact.verdict.assessment import Assessment
 from gact.verdict.comparison import Pair
+from gact.verdict.partners import find_partner_ids
 from gact.verdict.summary import (
     ArmSummary,
     ForkSummary,
@@ -46,9 +47,11 @@ def list_trial_requests(assessment: Assessment) -> TrialRequests:
     for index, forks in assessment.fork_request.items():
         paths = get_pair_paths(index) if index else (ADVISED_DIRECTORY, CONTROL_DIRECTORY)
         fork_ids = set(iterate_fork_ids(forks))
-        control_ids = {item for item in fork_ids if not item.advisor_draw}
-        for path, own_ids in zip(paths, (fork_ids, control_ids), strict=True):
-            if missing_ids := own_ids - set(_iterate_sampled_ids(assessment.arms[path])):
+        pair = assessment.arms[paths[0]], assessment.arms[paths[1]]
+        advised_ids, control_ids = (fork_ids - set(_iterate_sampled_ids(run)) for run in pair)
+        partner_ids = set(find_partner_ids(pair, control_ids).values())
+        for path, missing_ids in zip(paths, (advised_ids, partner_ids), strict=True):
+            if missing_ids:
                 requests[path] = tuple(sorted(missing_ids))
     return requests
 
@@ -58,13 +61,20 @@ def has_requests(assessment: Assessment) -> bool:
 
 
 def add_pair_trials(directories: tuple[Path, Path], pair: Pair, rechecks: bool) -> Pair:
-    """The control gets only the partners of the advised run's forks, however many it has.
+    """The control gets only the partners of the advised run's forks, under the ids of those.
 
     With `rechecks`, no stored summary is used. Otherwise the caller verifies the evidence.
     """
     advised = _add_trials(directories[0], pair[0], None, rechecks)
-    names = {item.name for item in _iterate_sampled_ids(advised)}
-    return advised, _add_trials(directories[1], pair[1], names, rechecks)
+    partner_ids = find_partner_ids(pair, _iterate_sampled_ids(advised))
+    names = {item.name for item in partner_ids.values()}
+    control = _add_trials(directories[1], pair[1], names, rechecks)
+    own_ids = {partner_id: item for item, partner_id in partner_ids.items() if item != partner_id}
+    samples = [
+        replace(x, fork_id=own_ids[x.fork_id]) if x.fork_id in own_ids else x
+        for x in control.samples
+    ]
+    return advised, replace(control, samples=samples)
 
 
 def store_trial_summary(directory: Path, run: ArmSummary) -> ForkSummary:

@@ -187,9 +187,9 @@ def test_failure_of_a_fork_fails_its_run(tmp_path, monkeypatch):
     assert not (tmp_path / "manifest.json").exists()
 
 
-def test_fork_of_no_episode_is_refused(tmp_path):
-    with pytest.raises(InputError, match="start_s = 7; expected the start of an episode: 6"):
-        run_sim(SPEC, tmp_path, None, [ForksSpec(start_s=7)])
+def test_fork_after_the_load_is_refused(tmp_path):
+    with pytest.raises(InputError, match="start_s = 700; expected a time before duration_s"):
+        run_sim(SPEC, tmp_path, None, [ForksSpec(start_s=700)])
 
 
 def test_many_similar_faults_need_few_forks():

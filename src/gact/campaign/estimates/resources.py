@@ -11,7 +11,7 @@ from gact.campaign.estimates.spill import estimate_spill
 from gact.evidence.forks import ForkId
 from gact.experiment.trial_batches import sum_fork_durations_s
 from gact.faults.episodes import estimate_fork_duration_s, plan_forks
-from gact.faults.fork_times import index_episodes
+from gact.faults.fork_times import EpisodeIndex
 from gact.spec.experiment import ExperimentSpec, Runtime
 from gact.system import count_available_cores, measure_available_memory_bytes
 
@@ -129,7 +129,7 @@ def estimate_trials(
 ) -> Estimate:
     """Scale a run's costs to the time that the job simulates, from a checkpoint at `start_us`."""
     spec = replace(spec, simulator=replace(spec.simulator, forks=()))
-    run, episodes = estimate_run(spec, "sim", advisor_costs), index_episodes(spec)
+    run, episodes = estimate_run(spec, "sim", advisor_costs), EpisodeIndex(spec)
     forked_s = sum_fork_durations_s(spec, fork_ids)
     prefix_s = max(episodes[item.start_s].fork_time_s for item in fork_ids) - start_us / 1e6
     return replace(

@@ -94,7 +94,12 @@ def redraw_simulation(
     simulation.replace_leaders(first_view, tuple(earlier))  # for the views of the delay
     # A fixed position in the views would also fix that of an earlier start, which biases a test.
     is_later = exposure is not None and episode.has_start_before(exposure.window_s[0])
-    delay_us = _delay_episode(simulation, spec, episode, omitted if is_later else exposure, random)
+    if delay_us := 1000 * fork_id.alignment_ms:
+        simulation.delay_schedule(start_us, delay_us)
+        simulation.run_until(start_us + delay_us)
+    elif episode.can_delay:
+        aligned = omitted if is_later else exposure
+        delay_us = _delay_episode(simulation, spec, episode, aligned, random)
     round_number = max(simulation.find_highest_round(), 1)
     delayed_view = layout.get_view(round_number) + lead_count
     if exposure is not None:
@@ -150,8 +155,6 @@ def _delay_episode(
     Both arms wait for one random position in the cycle, so equal advice gives equal results. A
     disturbance that the episode ends must last equally long in both, so they wait equally long.
     """
-    if not episode.can_delay:
-        return 0
     start_us, round_us = simulation.now_us, 1000 * spec.cluster.min_round_interval_ms
     layout = spec.cluster.views
     cycle_count = RESERVED_VIEW_PERIOD * layout.round_count

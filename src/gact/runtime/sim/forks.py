@@ -25,7 +25,7 @@ from gact.evidence.forks import ForkId
 from gact.evidence.manifest import Manifest, write_manifest
 from gact.evidence.protocol import ProtocolConstants
 from gact.faults.episodes import Episode
-from gact.faults.fork_times import index_episodes
+from gact.faults.fork_times import EpisodeIndex
 from gact.runtime.protocol import describe_protocol
 from gact.runtime.sim.draws import compute_fork_seed, reseed_advisor, run_fork_episode
 from gact.runtime.sim.simulation import Simulation
@@ -68,7 +68,7 @@ class ForkRunner:
         self, simulation: Simulation, fork_id: ForkId, directory: Path, branch: Branch
     ) -> None:
         """Fork `simulation` now. Raise AdvisorCopyError if the advisor cannot be copied."""
-        episode = index_episodes(self._spec)[fork_id.start_s]
+        episode = EpisodeIndex(self._spec)[fork_id.start_s]
         arguments = simulation, episode, fork_id, directory, self._protocol
         with branch as prepare_advisor:
             usage = _call_in_child(partial(self._record_fork, *arguments, prepare_advisor))
