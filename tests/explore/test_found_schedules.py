@@ -19,6 +19,7 @@ from gact.explore.findings import run_for_findings
         "held_uploads_in_simplex",
         "slow_backoff_with_dead_leader",
         "notice_of_a_second_leader",
+        "warm_window_on_cold_connections",
     ],
 )
 def test_schedule_keeps_every_promise(name):

@@ -292,3 +292,13 @@ def test_view_in_which_the_node_abstains_counts_only_if_it_was_late(is_late, exp
     view = ViewProgress(expiry_count=1 + is_late, is_late=is_late)
     state = fail_view(BaselineState(window=FAST_WINDOW, view=view), was_abstaining=True)
     assert (state.timeout_exponent, state.failure_count) == (expected_exponent, is_late)
+
+
+def test_window_meets_the_capacity_condition_from_two_failed_views_until_a_commit():
+    baseline = replace(POLICY.baselines[0], window=replace(POLICY.window, capacity_bytes=13_000))
+    policy = replace(POLICY, baselines=(baseline,))
+    state, windows_bytes = BaselineState(window=FAST_WINDOW), []
+    for trigger, has_committed in [*[("tc", False)] * 3, ("qc", False), ("qc", True)]:
+        state = advance_state(state, trigger, has_committed=has_committed, policy=policy)
+        windows_bytes.append(get_baseline_parameters(policy, state).window_bytes)
+    assert windows_bytes == [STEP_BYTES[40], 13_000, 13_000, 13_000, STEP_BYTES[40]]

@@ -30,6 +30,11 @@ _TIMEOUT_ROUND_COUNT = 3  # the window lets a round last twice as long as the sh
 _MAX_FAILURE_COUNT = SPAN_ROUND_COUNT - 1
 _MAX_WINDOW_AGE = 8
 """Samples expire, or in a long storm each former leader would keep those of its own view."""
+_STALL_VIEW_COUNT = 2
+"""After this many failed views without a commit, blocks meet the capacity condition.
+
+A window that warm connections carry can outlast the largest timeout on each new leader's cold ones.
+"""
 
 
 class ViewProgress(Struct, frozen=True, gc=False):
@@ -48,6 +53,7 @@ class BaselineState(Struct, frozen=True, gc=False):
     view: ViewProgress = ViewProgress()
     failure_count: int = 0  # failed views since the last completed one, up to _MAX_FAILURE_COUNT
     delay_exponent: int = 0  # a lower bound for `timeout_exponent`, until the next fast round
+    stall_view_count: int = 0  # failed views since the last commit, up to _STALL_VIEW_COUNT
 
 
 class BuiltinBaseline(Struct, frozen=True):
@@ -69,6 +75,8 @@ class BuiltinBaseline(Struct, frozen=True):
         starts_span = facts.round % SPAN_ROUND_COUNT == 1
         failure_count, delay_exponent = state.failure_count, state.delay_exponent
         view, is_progress = ViewProgress(), facts.has_committed and facts.trigger != "tc"
+        stall_view_count = 0 if is_progress else state.stall_view_count + (facts.trigger == "tc")
+        stall_view_count = min(stall_view_count, _STALL_VIEW_COUNT)
         if is_progress and self._has_slack(exponent, window, facts):
             exponent -= 1
         if facts.trigger == "tc":
@@ -98,14 +106,21 @@ class BuiltinBaseline(Struct, frozen=True):
         delay_ms = estimate_delay_ms(self.window, window.samples)
         delay_exponent = self._limit_exponent(delay_ms, delay_exponent)
         return BaselineState(
-            exponent, window, starts_span, age, view, failure_count, delay_exponent
+            exponent,
+            window,
+            starts_span,
+            age,
+            view,
+            failure_count,
+            delay_exponent,
+            stall_view_count,
         )
 
     def get_parameters(self, state: BaselineState, default: Parameters) -> dict[str, int]:
-        return {
-            "timeout_ms": self._get_timeout_ms(state),
-            "window_bytes": compute_window_bytes(self.window, state.window, state.starts_span),
-        }
+        window_bytes = compute_window_bytes(self.window, state.window, state.starts_span)
+        if state.stall_view_count == _STALL_VIEW_COUNT and self.window.capacity_bytes:
+            window_bytes = min(window_bytes, self.window.capacity_bytes)
+        return {"timeout_ms": self._get_timeout_ms(state), "window_bytes": window_bytes}
 
     def _get_timeout_ms(self, state: BaselineState) -> int:
         return self.timeouts_ms[max(state.timeout_exponent, state.delay_exponent)]

@@ -37,6 +37,7 @@ class WindowLimits(Struct, frozen=True):
     duration_step_ms: int
     views: ViewLayout
     spread_ms: int = 0  # what a distant leader or a cold connection adds to the shortest round
+    capacity_bytes: int | None = None  # the largest payload within the capacity condition
 
 
 class WindowState(Struct, frozen=True, gc=False):
@@ -71,6 +72,7 @@ def build_window_limits(config: ClusterConfig) -> WindowLimits:
         duration_step_ms=max(config.base_timeout_us // 16_000, 1),
         views=config.views,
         spread_ms=3 * config.max_round_trip_us // 2000,
+        capacity_bytes=config.max_initial_window_bytes,
     )
 
 
