@@ -3,7 +3,7 @@ from msgspec.structs import replace
 
 from gact.replication.messages.blocks import Proposal
 from gact.replication.messages.rounds import Vote
-from gact.replication.messages.sync import ChunkResponse, SnapshotOffer, SyncResponse
+from gact.replication.messages.sync import BlockQuery, ChunkResponse, SnapshotOffer, SyncResponse
 from gact.replication.sync.snapshot_transfer import is_valid_offer
 from tests.replication.test_certificates import list_mutations
 from tests.support.scripted_network import ScriptedNetwork
@@ -116,6 +116,38 @@ def test_sync_advances_from_an_abandoned_tip(value_bytes):
     network.drop_messages(lambda *_: False)
     network.run_until_commits()
     assert network.list_sent(SyncResponse)
+    assert not network.has_fork()
+
+
+def test_sync_passes_a_listed_block_that_was_abandoned():
+    """The round trip exceeds the probe interval, so a query for that block is always pending."""
+    network = ScriptedNetwork(7, base_timeout_us=1_000_000, snapshot_interval_bytes=1 << 30)
+    first, second, lagging = (network.get_leader(view) for view in (1, 2, 7))
+    # Only `second` learns the QC of its block of round 5.
+    network.drop_messages(lambda _, __, message: type(message) is Vote and message.round == 2)
+    network.run_to_round(2)
+    network.stop_node(lagging)
+    submit_block(network, 600_000)
+    network.run_until(lambda: network.nodes[second].get_status().round == 6)
+    tree = network.get_replica(second).tree
+    assert tree.tip.header.payload_bytes
+    network.stop_node(second)
+    network.drop_messages(lambda sender, *_: sender == second)
+    network.run_until(lambda: network.get_height(first) >= 3)
+    stale_listing = SyncResponse((Proposal(tree.tip.header, ()),), tree.tip_qc)
+
+    def replace_listing(sender, destination, message):
+        is_listing = type(message) is SyncResponse
+        return [replace(stale_listing, query_id=message.query_id) if is_listing else message]
+
+    network.intercept, network.delay_us = replace_listing, 2_000_000
+    network.set_parameters(timeout_ms=6000)
+    network.start_node(lagging)
+    network.run_until(lambda: network.list_sent(BlockQuery, lagging))
+    network.run_for(2)
+    assert network.get_replica(lagging).tree.tip.round == 1
+    network.drop_messages(lambda *_: False)
+    network.run_until_commits()
     assert not network.has_fork()
 
 

@@ -50,6 +50,7 @@ def request_listing(pool: SourcePool, max_round: int, has_probe: bool) -> None:
         limits = size_bytes, source.listing_id, size_bytes // _MIN_BLOCK_COUNT
         query = SyncQuery(replica.entry.certificates, *position, *limits)
         replica.effects.append(Send(source.peer, query))
+        state.has_refused_payload = False
 
 
 def _get_parent(source: Source, top: Header) -> Header:
@@ -66,7 +67,9 @@ def _find_gap(pool: SourcePool, max_round: int) -> tuple[Header, int] | None:
     listed = [item.header for item in state.payloads.values()]
     # Otherwise the tip, or what the node knows above it, may be on an abandoned branch.
     is_linked = state.offer or (
-        listed and replica.tree.find_block(listed[0].parent_qc.block_digest)
+        listed
+        and not state.has_refused_payload
+        and replica.tree.find_block(listed[0].parent_qc.block_digest)
     )
     is_full = len(listed) >= _MAX_PAYLOAD_COUNT
     if is_linked and (is_full or replica.orphans.is_full(pool.config.max_block_bytes)):

@@ -164,10 +164,12 @@ def _join_parts(parts: Sequence[bytes]) -> bytes:
 
 
 def _record_refusal(pool: SourcePool, source: Source, item: Item) -> None:
-    """The source lags too. A block that no other one is sending may be abandoned: list it again."""
+    """The source lags too, or the block is abandoned. The next listing starts from the tip."""
     pool.deactivate_source(source, pool.config.base_timeout_us // 2)
     source.expired_queries, source.assemblies = (), remove_keys(source.assemblies, (item.digest,))
-    is_assigned = any(item.digest in other.assemblies for other in pool.list_active())
-    if isinstance(item, Payload) and not is_assigned:
+    if not isinstance(item, Payload):
+        return
+    pool.state.has_refused_payload = True
+    if not any(item.digest in other.assemblies for other in pool.list_active()):
         pool.state.payloads = remove_keys(pool.state.payloads, (item.digest,))
         pool.state.listing_failure_count += 1

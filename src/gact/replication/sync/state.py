@@ -91,6 +91,7 @@ class DownloadState(Struct, kw_only=True):
     qc_round: int = 0  # of the highest QC
     qc_us: int = 0  # when the download first saw that QC
     listing_failure_count: int = 0  # since the last useful listing
+    has_refused_payload: bool = False  # since the last listing: `payloads` may be abandoned
     payloads: Mapping[bytes, Payload] = {}  # listed and missing, by digest, in the order of rounds
     offer: SnapshotOffer | None = None  # of the snapshot that is being fetched
     offer_bytes: int = 0  # what the window had received when that began
