@@ -131,3 +131,20 @@ What remains:
 - The end of a noisy disturbance often inherits a backlog. Its forks cannot confirm a loss, but one such episode took 86 before two pairs cleared it. A span would be an
   independent trial of it, if spans measured recoveries.
 - A steady loss of the whole run waits for the forks of its episodes. Two short experiments with periodic bursts took 383 and 516 before four pairs confirmed it.
+
+## Attempts to decide the learned night sooner
+
+A fifth of it had 7,347 pairs of forks and 102 replicate pairs in 71 experiments. The 124 episodes with a difference took 2,598 forks if cleared, 929 if confirmed, 1,030 if left open, and
+1,834 if their forks might share an accident. No attempt was kept.
+
+| Attempt | Gain by itself | Why not |
+|---|---|---|
+| [Other stopping boundaries](tails.md#real-values), or twice as many looks | Up to 40% of a harmless difference's forks | Each saving clears more harms. |
+| Forks that cannot confirm give way to pairs at a probability of 2%, not at significance | On generated accidents, 47 forks instead of 59, and 5% more pairs: about 3% of all trials | A harm of 15% is cleared in 35% instead of 30%, and takes 5.0 pairs instead of 2.4. |
+| A level of 0.4% at the last fork | 6.8% of resampled real differences stay open, not 7.6% | False alarms on runs of faulty leaders rise from 0.55% to 0.7%. |
+| The same, with 0.1% before it | 6.9% stay open, with equal false alarms | It takes 2.5% more forks, and the target of 2% is still far. |
+| More control forks as a reference, shared by the advisors | Estimated: about half of the advised forks | With four advisors, the control's forks would cost more than that saves. Not built. |
+| No trials for one dimension once another is harmed | Not measured | That dimension would be `inconclusive`. A harmed dimension already gets none. |
+
+Most differences that stay open look like real harms in 10 to 15% of the trials, such as 24 losses to 6 gains in 128. Harmless ones are mostly stalls that each arm has independently in a few
+percent of its forks. Only common random numbers for those stalls, or cheaper forks, would save much. The four pairs for a loss against every control add at most 8 pairs to the 102.
