@@ -125,7 +125,7 @@ def _describe_findings(verdict: Verdict) -> Iterator[str]:
         yield (
             ", ".join(f"{name} is {getattr(verdict, name)}" for name in dimensions) + f": {reason}"
         )
-    cleared = [item for item in verdict.differences or () if item.result == "cleared"]
+    cleared = [item for item in verdict.differences if item.result == "cleared"]
     yield from (f"cleared: {item.description}" for item in cleared[:_MAX_LISTED_COUNT])
     if len(cleared) > _MAX_LISTED_COUNT:
         yield f"verdict.json lists all {len(cleared)} cleared differences"
@@ -141,6 +141,5 @@ def _describe_findings(verdict: Verdict) -> Iterator[str]:
     if verdict.fork_pair_count:
         yield f"pairs of forks: {verdict.fork_pair_count}"
     if verdict.replicate_count:
-        noun = "controls" if verdict.differences is None else "pairs"
-        yield f"replicate {noun}: {verdict.replicate_count}"
+        yield f"replicate pairs: {verdict.replicate_count}"
     yield from (f"warning: {warning}" for warning in verdict.warnings)
