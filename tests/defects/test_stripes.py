@@ -2,7 +2,7 @@
 
 import pytest
 
-from gact.replication.payloads import piece_sender
+from gact.replication.payloads import piece_sender, stripe_layout
 from gact.replication.payloads.stripe_layout import StripeLayout
 from gact.spec.experiment import build_cluster_config
 from gact.spec.loading import build_experiment
@@ -18,8 +18,8 @@ ADVISED = script_advice({"peers": list(LAYOUT.groups[1][:8])})
 
 
 def add_roots_without_advice(monkeypatch):
-    def select_last_group(replica, header, stripes):
-        return [replica.shared.relay_tree.stripe_layout.groups[-1][stripes[0]]]
+    def select_last_group(replica, header, layout, stripes):
+        return [layout.groups[-1][stripes[0]]]
 
     monkeypatch.setattr(piece_sender, "_select_second_roots", select_last_group)
 
@@ -31,6 +31,11 @@ def use_another_group(monkeypatch):
         "list_roots",
         lambda layout, leader, indexes, offset=0: list_roots(layout, leader, indexes, offset + 1),
     )
+
+
+def pack_for_other_signers(monkeypatch):
+    monkeypatch.setattr(StripeLayout, "names_running_nodes", lambda *_: True)
+    monkeypatch.setattr(stripe_layout, "has_node", lambda bitmap, node: node % 2 == 0)
 
 
 def lift_the_limit_on_advised_roots(monkeypatch):
@@ -50,6 +55,7 @@ def allow_further_attempts(monkeypatch):
     [
         (add_roots_without_advice, {"advisor": {"kind": "none"}}, "neither the baseline's"),
         (use_another_group, ADVISED, "without the roots"),
+        (pack_for_other_signers, {"advisor": {"kind": "none"}}, "without the roots"),
         (lift_the_limit_on_advised_roots, ADVISED, "more than a quarter"),
         (ignore_the_signers, ADVISED, "nor signers among its traced peers"),
         (

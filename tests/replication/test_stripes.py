@@ -17,7 +17,7 @@ from gact.replication.payloads import coders
 from gact.replication.payloads.piece_sender import PIECE_ORIGINS, build_transmissions
 from gact.replication.payloads.relay_tree import RelayTree
 from gact.replication.payloads.stripe_layout import StripeLayout
-from gact.replication.payloads.stripe_plans import MAX_EXPANSION, StripePlan
+from gact.replication.payloads.stripe_plans import MAX_EXPANSION, StripePlan, StripePlanner
 from gact.replication.quorum.statements import build_piece_statement
 from gact.spec.experiment import build_cluster_config
 from gact.spec.loading import build_experiment
@@ -26,9 +26,9 @@ from tests.support.scripted_network import ScriptedNetwork
 THREE_ZONES = tuple((node % 3, 0) for node in range(24))
 
 
-def build_loaded_network(node_count=24, locations=THREE_ZONES):
+def build_loaded_network(node_count=24, locations=THREE_ZONES, **settings):
     network = ScriptedNetwork(
-        node_count, direct_broadcast_bytes=0, min_striped_bytes=1, locations=locations
+        node_count, direct_broadcast_bytes=0, min_striped_bytes=1, locations=locations, **settings
     )
     network.set_parameters(batch_limit=2)
     network.run_for(0.1)
@@ -134,7 +134,14 @@ def test_consistent_encoding_of_other_requests_is_not_accepted():
 
 @pytest.mark.parametrize(
     "changes",
-    [{"data": b"x"}, {"signature": bytes(8)}, {"attempt": 1}, {"sent_count": 5}, {"data_count": 1}],
+    [
+        {"data": b"x"},
+        {"signature": bytes(8)},
+        {"attempt": 1},
+        {"sent_count": 5},
+        {"data_count": 1},
+        {"is_packed": True},
+    ],
     ids=str,
 )
 def test_altered_piece_neither_counts_nor_displaces_the_real_one(changes):
@@ -384,6 +391,58 @@ def test_absent_relays_group_gets_its_piece_from_the_previous_group_without_a_qu
     assert len(list_stored_proposals(network, 3)) == 90 - len(crashed)
 
 
+def stop_first_relays(network):
+    """Stop the first relays until only a quorum runs, and return that quorum."""
+    leaders = {network.get_leader(view) for view in range(1, 5)}
+    groups = [
+        [node for node in group if node not in leaders] for group in get_layout(network).groups
+    ]
+    stopped = [node for nodes in zip(*groups, strict=False) for node in nodes][:8]
+    for node in stopped:
+        network.stop_node(node)
+    return set(range(24)) - set(stopped)
+
+
+def test_signers_relay_without_parity_or_queries_once_the_qcs_name_the_running_nodes():
+    network = build_loaded_network(max_round_trip_us=100_000)
+    running = stop_first_relays(network)
+    network.run_to_round(13)
+    for round_number in range(5, 13):
+        for root, piece in list_leader_pieces(network, round_number):
+            assert root in running and piece.is_packed and piece.data_count == piece.sent_count
+        assert len(list_stored_proposals(network, round_number)) == len(running)
+    assert max(query.round for query in network.list_sent(PieceQuery)) < 5
+
+
+def test_group_repairs_a_packed_round_from_the_relay_of_the_packed_layout():
+    network = build_loaded_network(max_round_trip_us=100_000)
+    running = stop_first_relays(network)
+    network.run_to_round(6)
+    layout = StripeLayout(network.config, build_bitmap(24, running))
+    withhold_payloads(network, layout.list_roots(network.get_leader(2), [0], offset=1))
+    network.run_to_round(8)
+    assert all(piece.is_packed for _, piece in list_leader_pieces(network, 7))
+    assert len(list_stored_proposals(network, 7)) == len(running)
+    assert any(query.round == 7 for query in network.list_sent(PieceQuery))
+    assert not [
+        item for item in network.list_sent(PayloadResponse) if item.proposal.header.round > 5
+    ]
+
+
+def test_next_leader_sends_parity_after_one_round_whose_pieces_stalled():
+    network = build_loaded_network()
+    network.run_to_round(3)
+
+    def is_lost(_, destination, message):
+        is_first = isinstance(message, Piece) and PIECE_ORIGINS.get_value(message)[1] == 0
+        return is_first and (destination, message.header.round) == (network.get_leader(2), 4)
+
+    network.drop_messages(is_lost)
+    network.run_to_round(6)
+    (_, before), (_, after) = (list_leader_pieces(network, number)[0] for number in (4, 5))
+    assert before.data_count == before.sent_count and after.data_count < after.sent_count
+
+
 def build_config(node_count, **network):
     spec = build_experiment({"cluster": {"node_count": node_count}, "network": network})
     return build_cluster_config(spec)
@@ -402,34 +461,40 @@ def build_bitmap(node_count, nodes):
 
 
 @pytest.mark.parametrize("node_count", [150, 450])
-def test_plan_beside_f_absent_nodes_gives_each_group_enough_pieces(node_count):
-    tree = RelayTree(build_config(node_count, preset="wan", congestion_control="bbr"))
-    layout, generator = tree.stripe_layout, random.Random(node_count)
+def test_packed_layout_brings_each_signer_each_piece_once_through_signers(node_count):
+    config = build_config(node_count, preset="wan", congestion_control="bbr")
+    generator = random.Random(node_count)
     running = set(generator.sample(range(node_count), 2 * node_count // 3 + 1))
     voters = build_bitmap(node_count, running)
+    layout = StripeLayout(config, voters)
     for leader in generator.sample(sorted(running), 10):
-        counts = layout.count_delivered_pieces(leader, voters, voters)
-        plan = tree.planner.select_plan(4 << 20, leader, 0, False, counts)
+        plan = StripePlanner(config, layout).select_plan(4 << 20, leader, is_idle=False)
+        assert plan.is_packed and plan.data_count == plan.sent_count >= 10
         received = Counter()
-        for stripe in (layout.get_stripe(index, leader) for index in range(plan.sent_count)):
-            if any(group[stripe] in running for group in layout.get_zone_groups(leader)):
-                for relay in {group[stripe] for group in layout.groups} & running:
-                    members, start, stop = layout.get_receivers(relay, voters)
-                    received.update(members[start:stop])
-        assert min(received[node] for node in running) == plan.data_count
+        for root in layout.list_roots(leader, range(plan.sent_count)):
+            relays, start, count = layout.get_relays(root)
+            assert {root, *relays[start : start + count]} <= running
+            for relay in relays[start : start + count]:
+                members, first, stop = layout.get_receivers(relay, voters)
+                is_running = [node in running for node in members[first:stop]]
+                assert is_running == sorted(is_running, reverse=True)
+                received.update(members[first:stop])
+        assert {received[node] for node in running} == {plan.data_count}
 
 
 def test_qcs_that_omit_only_distant_nodes_or_disagree_name_no_absent_relays():
     layout = StripeLayout(build_config(150, preset="wan"))
     near, *distant = layout.groups
     voters = build_bitmap(150, [*near, *(node for group in distant for node in group[:18])])
-    assert layout.count_delivered_pieces(near[0], voters, voters) is None
+    assert not layout.names_running_nodes(near[0], voters, voters, was_packed=False)
+    assert layout.names_running_nodes(near[0], voters, voters, was_packed=True)
     first, second = (
         build_bitmap(150, [node for group in layout.groups for node in group[members]])
         for members in (slice(21), slice(9, 30))
     )
-    assert layout.count_delivered_pieces(near[10], first, first) is not None
-    assert layout.count_delivered_pieces(near[10], first, second) is None
+    assert layout.names_running_nodes(near[10], second, second, was_packed=False)
+    assert not layout.names_running_nodes(near[10], first, first, was_packed=False)
+    assert not layout.names_running_nodes(near[10], first, second, was_packed=True)
 
 
 def test_no_node_is_absent_from_the_genesis_qc():
@@ -443,7 +508,8 @@ def test_no_node_is_absent_from_the_genesis_qc():
 def test_followers_accept_every_plan(node_count, algorithm):
     relay_tree = RelayTree(build_config(node_count, preset="wan", congestion_control=algorithm))
     for leader, payload_bytes, ninths in product(range(4), (1, 50_000, 32 << 20), range(6)):
-        data_count, sent_count = relay_tree.planner.select_plan(payload_bytes, leader, ninths / 9)
+        plan = relay_tree.planner.select_plan(payload_bytes, leader, ninths / 9)
+        data_count, sent_count, _ = plan
         assert 1 <= data_count <= sent_count <= MAX_EXPANSION * data_count
         assert sent_count < relay_tree.stripe_layout.stripe_count
 
@@ -467,6 +533,21 @@ def test_range_of_faulty_ids_fills_no_group_and_no_stripe():
 def test_only_payloads_that_whole_copies_would_delay_are_striped(network, payload_bytes, expected):
     planner = RelayTree(build_config(1000, **network)).planner
     assert (payload_bytes >= planner.min_striped_bytes) == expected
+
+
+@pytest.mark.parametrize("node_count", [150, 1000])
+def test_bbr_uses_all_fast_relays_and_no_slow_one(node_count):
+    overrides = [
+        {"nodes": "random:15%", "bandwidth_mbit_per_s": 300},
+        {"nodes": "random:25%", "bandwidth_mbit_per_s": 10_000},
+    ]
+    network = {"congestion_control": "bbr", "bandwidth_mbit_per_s": 1000, "overrides": overrides}
+    config = build_config(node_count, preset="wan", **network)
+    planner = RelayTree(config).planner
+    plan = planner.select_plan(4 << 20, planner.layout.groups[0][-1], is_idle=False)
+    assert plan.sent_count >= 20
+    relays = [node for group in planner.layout.groups for node in group[: plan.sent_count]]
+    assert min(map(config.get_link_bytes_per_s, relays)) == 125_000_000
 
 
 def test_bbr_uses_the_same_stripes_for_every_size_and_leader():

@@ -281,6 +281,7 @@ class SentPieces(Stored, frozen=True, tag=21):
     parent_voters: bytes
     sent_count: Integer  # of the first attempt
     attempt: Integer
+    is_packed: bool = False  # the signers of the parent QC come first in each group
 
 
 class SentFinalizeVote(Stored, frozen=True, tag=22):

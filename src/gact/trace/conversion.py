@@ -183,7 +183,7 @@ def convert_sent_payload(
 ) -> SentPayload | SentPieces:
     fields = message.header.round, tuple(map(int, relays)), message.header.parent_qc.voters
     if isinstance(message, Piece):
-        return SentPieces(*fields, message.sent_count, message.attempt)
+        return SentPieces(*fields, message.sent_count, message.attempt, message.is_packed)
     return SentPayload(*fields)
 
 

@@ -65,7 +65,7 @@ def _encode_again(
 ) -> list[Effect]:
     """Return `effect`, a leader's transmission of pieces, with signed pieces of `proposal`."""
     piece, shared = effect.message, behavior.logic.shared
-    plan = StripePlan(piece.data_count, piece.sent_count)
+    plan = StripePlan(piece.data_count, piece.sent_count, piece.is_packed)
     effects = build_transmissions(
         shared, attack.environment, proposal, plan, piece.attempt, effect.destinations
     )
@@ -232,7 +232,10 @@ class InconsistentEncoder(Behavior):
 
     def _add_altered_piece(self, attack: Attack, effect: Multicast) -> Sequence[Effect]:
         piece, shared = effect.message, self.logic.shared
-        layout, leader = shared.relay_tree.stripe_layout, piece.header.proposer
+        layout, leader = (
+            shared.relay_tree.get_layout(piece.header, piece.is_packed),
+            piece.header.proposer,
+        )
         (root,) = layout.list_roots(leader, [piece.sent_count - 1], len(layout.groups) // 2)
         is_last = any(layout.stripes[item] == layout.stripes[root] for item in effect.destinations)
         origin = PIECE_ORIGINS.get_value(piece)

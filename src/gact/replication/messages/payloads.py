@@ -22,6 +22,7 @@ class Piece(WireStruct, frozen=True, cache_hash=True, dict=True, tag=60):
     attempt: int
     data: bytes
     signature: bytes  # the leader's, over all of this and the piece's index
+    is_packed: bool = False  # the stripes' relays are the signers of the header's parent QC
 
 
 class PieceQuery(WireStruct, frozen=True, tag=61):

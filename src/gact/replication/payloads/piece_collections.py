@@ -13,11 +13,13 @@ OWN_PIECES = MessageTable("own_pieces", REPAIR_ROUND_COUNT + 1)
 """Those of the node's stripe, by round. The last index takes the writes that do not apply."""
 
 ZONE_SENT_US = Register("zone_sent_us", LONG_AGO)  # when the roots of this zone last had pieces
+WAS_PACKED = Register("was_layout_packed")  # in the latest round that had pieces
 
 _LOSS_SCALE = 1 << 12
 _MAX_LOSS = _LOSS_SCALE * 5 // 9  # with f faulty nodes, among the roots and among the relays
 _LOSS_RISE_DIVISOR, _LOSS_DECAY_DIVISOR = 2, 16
-_LOSS = Register("piece_loss")  # the recent fraction of pieces that the node's relays did not bring
+# The recent fraction of pieces that the node's relays did not bring, by `is_packed`.
+_LOSSES = Register("piece_loss"), Register("packed_piece_loss")
 
 
 class Collection(NamedTuple):
@@ -26,6 +28,8 @@ class Collection(NamedTuple):
     key: Register  # identifies the header and the encoding
     round: Register
     leader: Register
+    is_packed: Register
+    has_own_piece: Register
     held_bits: Register  # by stripe
     missing_count: Register  # negative once the node has more pieces than it needs
     relayed_count: Register  # of the first attempt's pieces that came without a query
@@ -43,7 +47,7 @@ def _get_register(name: str, position: int) -> Register:
 
 
 # Rounds share the counts of lost pieces, so that `update_loss` gets them after a few rounds.
-_PERIODS = {"relayed_count": REPAIR_ROUND_COUNT, "sent_count": REPAIR_ROUND_COUNT}
+_PERIODS = dict.fromkeys(("relayed_count", "sent_count", "is_packed"), REPAIR_ROUND_COUNT)
 COLLECTIONS = tuple(
     Collection(
         *[
@@ -79,18 +83,39 @@ def set_repair_time(replica: Replica, collection: Collection, time_us: int) -> N
     update_repair_timer(replica)
 
 
-def update_loss(environment: Environment, relayed_count: int, sent_count: int) -> None:
-    """Account for the round that leaves its collection. Its late pieces have arrived by now."""
-    lost_count = get_maximum(sent_count - relayed_count, 0)
-    change = _LOSS_SCALE * lost_count // get_maximum(sent_count, 1) - environment[_LOSS]
-    divisor = select_value(flag_less(0, change), _LOSS_RISE_DIVISOR, _LOSS_DECAY_DIVISOR)
-    environment[_LOSS] += change // divisor
+def update_loss(environment: Environment, collection: Collection) -> None:
+    """Account for the round that leaves `collection`. Its late pieces have arrived by now.
+
+    While the layout is packed, the other one would lose the pieces of f faulty nodes.
+    """
+    loss, is_packed = _measure_loss(environment, collection), environment[collection.is_packed]
+    for register, sample in zip(
+        _LOSSES, (select_value(is_packed, _MAX_LOSS, loss), is_packed * loss), strict=True
+    ):
+        change = sample - environment[register]
+        divisor = select_value(flag_less(0, change), _LOSS_RISE_DIVISOR, _LOSS_DECAY_DIVISOR)
+        environment[register] += change // divisor
 
 
-def record_reported_loss(environment: Environment) -> None:
+def record_stalled_round(environment: Environment, collection: Collection) -> None:
+    """Raise the estimate at once: `update_loss` would see this round only after further ones.
+
+    The relays of a packed layout have just voted, so their pieces are probably only late.
+    """
+    loss = get_minimum(_measure_loss(environment, collection), _MAX_LOSS)
+    environment[_LOSSES[False]] = get_maximum(environment[_LOSSES[False]], loss)
+
+
+def _measure_loss(environment: Environment, collection: Collection) -> int:
+    sent_count = environment[collection.sent_count]
+    lost_count = get_maximum(sent_count - environment[collection.relayed_count], 0)
+    return _LOSS_SCALE * lost_count // get_maximum(sent_count, 1)
+
+
+def record_reported_loss(environment: Environment, is_packed: bool) -> None:
     """A leader gets no pieces, so the need to send more is its only sign of a loss."""
-    environment[_LOSS] += (_MAX_LOSS - environment[_LOSS]) // 3
+    environment[_LOSSES[is_packed]] += (_MAX_LOSS - environment[_LOSSES[is_packed]]) // 3
 
 
-def read_loss_fraction(environment: Environment) -> float:
-    return min(read_exact(environment[_LOSS]), _MAX_LOSS) / _LOSS_SCALE
+def read_loss_fraction(environment: Environment, is_packed: bool) -> float:
+    return min(read_exact(environment[_LOSSES[is_packed]]), _MAX_LOSS) / _LOSS_SCALE

@@ -15,6 +15,7 @@ from gact.replication.payloads import lateness
 from gact.replication.payloads.piece_collections import (
     COLLECTIONS,
     OWN_PIECES,
+    WAS_PACKED,
     ZONE_SENT_US,
     Collection,
     list_repair_rounds,
@@ -22,7 +23,11 @@ from gact.replication.payloads.piece_collections import (
     update_loss,
 )
 from gact.replication.payloads.reed_solomon import MAX_PIECE_COUNT
-from gact.replication.payloads.stripe_layout import OPEN_ROUND_COUNT, REPAIR_ROUND_COUNT
+from gact.replication.payloads.stripe_layout import (
+    OPEN_ROUND_COUNT,
+    REPAIR_ROUND_COUNT,
+    StripeLayout,
+)
 from gact.replication.payloads.stripe_plans import MAX_EXPANSION
 from gact.replication.quorum.statements import build_piece_statement
 from gact.replication.replica import Replica
@@ -37,14 +42,14 @@ def collect_piece(replica: Replica, piece: Piece) -> Proposal | None:
     A piece of a committed round is relayed, but not stored.
     """
     environment, header, shared = replica.environment, piece.header, replica.shared
-    layout, node = shared.relay_tree.stripe_layout, environment.node_id
-    if not _has_legal_fields(piece, layout.stripe_count):
+    if not _has_legal_fields(piece, shared.relay_tree.stripe_layout.stripe_count):
         return None
+    layout, node = shared.relay_tree.get_layout(header, piece.is_packed), environment.node_id
     collection = COLLECTIONS[header.round % OPEN_ROUND_COUNT]
     is_root = 1 - flag_different(environment.sender, header.proposer)
     relay = select_value(is_root, node, environment.sender)
     bit, key = look_up(layout.stripe_bits, relay), _compute_key(piece)
-    sent_bits = _compute_sent_bits(replica, piece)
+    sent_bits = _compute_sent_bits(layout, piece)
     is_first = bool(environment[collection.key] != key)
     held_bits = 0 if is_first else environment[collection.held_bits]
     if bit & sent_bits <= bit & held_bits:
@@ -67,7 +72,8 @@ def collect_piece(replica: Replica, piece: Piece) -> Proposal | None:
     is_foreign = flag_different(bit, look_up(layout.stripe_bits, node))
     # A query would make the simulator record the long steps of a first or completing piece twice.
     if is_first or is_completing or not is_foreign:
-        _relay_piece(replica, piece, 1 - is_foreign, is_root)
+        environment[collection.has_own_piece] += 1 - is_foreign
+        _relay_piece(replica, layout, piece, 1 - is_foreign, is_root)
         relay = select_value(is_foreign, relay, node)
     _count_piece(replica, collection, piece, relay, sent_bits)
     is_uncommitted = header.round > replica.tree.committed.round
@@ -121,12 +127,14 @@ def _has_legal_fields(piece: Piece, stripe_count: int) -> bool:
 
 def _compute_key(piece: Piece) -> int:
     """The exact fields keep pieces that cannot be decoded together apart, whatever the digests."""
-    prefix = int.from_bytes(hash_fields(piece.header.digest, piece.sent_count)[:3], "little")
+    prefix = int.from_bytes(
+        hash_fields(piece.header.digest, piece.sent_count, piece.is_packed)[:3], "little"
+    )
     return (len(piece.data) * MAX_PIECE_COUNT + piece.data_count << 24 | prefix) * 2 + 1
 
 
-def _compute_sent_bits(replica: Replica, piece: Piece) -> int:
-    layout, leader = replica.shared.relay_tree.stripe_layout, piece.header.proposer
+def _compute_sent_bits(layout: StripeLayout, piece: Piece) -> int:
+    leader = piece.header.proposer
     count = min(
         piece.sent_count + min(piece.attempt, 1) * piece.data_count, layout.stripe_count - 1
     )
@@ -135,17 +143,18 @@ def _compute_sent_bits(replica: Replica, piece: Piece) -> int:
 
 def _open_collection(replica: Replica, collection: Collection, piece: Piece, key: int) -> None:
     environment, header, relay_tree = replica.environment, piece.header, replica.shared.relay_tree
-    update_loss(
-        environment, environment[collection.relayed_count], environment[collection.sent_count]
-    )
+    update_loss(environment, collection)
     replica.shared.piece_coder.clear_pieces(environment, header.round)
-    last_stripe = relay_tree.stripe_layout.get_stripe(piece.sent_count - 1, header.proposer)
-    stripe_us = relay_tree.planner.estimate_stripe_us(len(piece.data), last_stripe)
+    planner = relay_tree.get_planner(header, piece.is_packed)
+    last_stripe = planner.layout.get_stripe(piece.sent_count - 1, header.proposer)
+    stripe_us = planner.estimate_stripe_us(len(piece.data), last_stripe)
     # A slow link delivers pieces at intervals of their time on it.
     link_us = 1_000_000 * len(piece.data) // replica.config.egress_bytes_per_s
     idle_us = max((replica.config.fetch_delay_us + stripe_us) // 2, 2 * link_us)
     environment[collection.key], environment[collection.round] = key, header.round
     environment[collection.leader] = header.proposer
+    environment[collection.is_packed] = environment[WAS_PACKED] = int(piece.is_packed)
+    environment[collection.has_own_piece] = 0
     zone_indexes = relay_tree.stripe_layout.zone_indexes
     is_remote = flag_different(
         look_up(zone_indexes, environment.node_id), zone_indexes[header.proposer]
@@ -156,16 +165,17 @@ def _open_collection(replica: Replica, collection: Collection, piece: Piece, key
     environment[collection.relayed_count] = 0
     environment[collection.missing_count] = piece.data_count
     environment[collection.sent_count] = piece.sent_count
-    environment[collection.sent_bits] = _compute_sent_bits(replica, piece)
+    environment[collection.sent_bits] = _compute_sent_bits(planner.layout, piece)
     environment[collection.idle_us], environment[collection.repair_count] = idle_us, 0
     is_repaired = header.round in list_repair_rounds(replica)
     set_repair_time(replica, collection, environment.now_us + idle_us if is_repaired else NEVER)
 
 
-def _relay_piece(replica: Replica, piece: Piece, is_own: int, is_root: int) -> None:
+def _relay_piece(
+    replica: Replica, layout: StripeLayout, piece: Piece, is_own: int, is_root: int
+) -> None:
     """Retain and send the piece if the flag `is_own` is set, as it is with `is_root`."""
-    environment, layout = replica.environment, replica.shared.relay_tree.stripe_layout
-    header, node = piece.header, environment.node_id
+    environment, header, node = replica.environment, piece.header, replica.environment.node_id
     if header.round in list_repair_rounds(replica):
         position = select_value(is_own, header.round % REPAIR_ROUND_COUNT, REPAIR_ROUND_COUNT)
         environment.retain_message(OWN_PIECES, position)

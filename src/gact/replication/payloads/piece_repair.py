@@ -21,10 +21,15 @@ from gact.replication.payloads.piece_collections import (
     Collection,
     is_round_open,
     list_repair_rounds,
+    record_stalled_round,
     set_repair_time,
     update_repair_timer,
 )
-from gact.replication.payloads.stripe_layout import OPEN_ROUND_COUNT, REPAIR_ROUND_COUNT
+from gact.replication.payloads.stripe_layout import (
+    OPEN_ROUND_COUNT,
+    REPAIR_ROUND_COUNT,
+    StripeLayout,
+)
 from gact.replication.payloads.stripe_plans import MIN_EXPANSION_LIMIT, MIN_STRIPE_COUNT
 from gact.replication.replica import Replica
 
@@ -87,7 +92,9 @@ def _repair_round(replica: Replica, collection: Collection, round_number: int) -
             _suspect_zone(replica)
             count = min(MIN_STRIPE_COUNT, layout.stripe_count)
             query = PieceQuery(round_number, is_whole=False)
-            _send_queries(replica, query, _get_neighbor_group(replica, 0), range(count), count)
+            _send_queries(
+                replica, layout, query, _get_neighbor_group(replica, 0), range(count), count
+            )
         return NEVER
     idle_us = environment[collection.idle_us]
     if environment.now_us < (due_us := environment[collection.arrival_us] + idle_us):
@@ -95,6 +102,9 @@ def _repair_round(replica: Replica, collection: Collection, round_number: int) -
     count, max_count = int(environment[collection.repair_count]), len(_ATTEMPTS) << has_remote_copy
     if count >= max_count:
         return NEVER
+    # Under CUBIC, pieces also pause between two flights.
+    if count == 1 and replica.config.congestion_control != "cubic":
+        record_stalled_round(environment, collection)
     if count == len(_ATTEMPTS):
         _suspect_zone(replica)
     _send_attempt(replica, collection, round_number, count % len(_ATTEMPTS))
@@ -138,7 +148,11 @@ def _send_attempt(
     replica: Replica, collection: Collection, round_number: int, attempt: int
 ) -> None:
     environment, relay_tree = replica.environment, replica.shared.relay_tree
-    layout, node = relay_tree.stripe_layout, environment.node_id
+    # A packed layout is that of the latest header too, because their QCs agree.
+    layout = relay_tree.get_layout(
+        replica.pacemaker.header, bool(environment[collection.is_packed])
+    )
+    node = environment.node_id
     (rank, is_whole), leader = _ATTEMPTS[attempt], environment[collection.leader]
     query = PieceQuery(round_number, is_whole)
     if query.is_whole:
@@ -161,7 +175,7 @@ def _send_attempt(
         group_index = look_up(layout.zone_indexes, leader)
     else:
         group_index = _get_neighbor_group(replica, rank)
-    _send_queries(replica, query, group_index, stripes, count)
+    _send_queries(replica, layout, query, group_index, stripes, count)
 
 
 def _get_neighbor_group(replica: Replica, rank: int) -> int:
@@ -171,10 +185,14 @@ def _get_neighbor_group(replica: Replica, rank: int) -> int:
 
 
 def _send_queries(
-    replica: Replica, query: PieceQuery, group_index: int, stripes: Iterable[int], count: int
+    replica: Replica,
+    layout: StripeLayout,
+    query: PieceQuery,
+    group_index: int,
+    stripes: Iterable[int],
+    count: int,
 ) -> None:
     """Ask the relays of the first `count` of `stripes` in that group."""
-    layout = replica.shared.relay_tree.stripe_layout
     relays, indexes = layout.list_group_relays(group_index, stripes)
     for position, index in enumerate(indexes):
         stop = index + flag_less(position, count)
@@ -200,15 +218,15 @@ def _select_stripes(
 
 def handle_query(replica: Replica, query: PieceQuery) -> None:
     """Send the piece of this node's stripe, unless the requester has got it."""
-    environment, layout = replica.environment, replica.shared.relay_tree.stripe_layout
+    environment = replica.environment
     position, requester = query.round % OPEN_ROUND_COUNT, environment.sender
     if query.round <= 0 or query.round not in list_repair_rounds(replica):
         return
     if query.is_whole:
         server.send_round_payload(replica, query.round)
         return
-    collection, bit = COLLECTIONS[position], look_up(layout.stripe_bits, environment.node_id)
-    is_due = environment[collection.held_bits] & bit
+    collection = COLLECTIONS[position]
+    is_due = environment[collection.has_own_piece]
     is_due *= 1 - flag_different(environment[collection.round], query.round)
     shift, mask = _ROUND_BIT_COUNT * (query.round % REPAIR_ROUND_COUNT), (1 << _ROUND_BIT_COUNT) - 1
     answered = environment.load_value(_ANSWERED_ROUNDS, requester)

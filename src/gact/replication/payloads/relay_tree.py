@@ -1,6 +1,7 @@
 """The two-level tree that carries payloads: the leader, one relay per group, the group."""
 
 from collections.abc import Sequence
+from functools import lru_cache
 from itertools import accumulate, groupby
 
 from gact.core.config import NO_NODE, ClusterConfig
@@ -22,6 +23,7 @@ class RelayTree:
         self._config = config
         self.stripe_layout = StripeLayout(config)
         self.planner = StripePlanner(config, self.stripe_layout)
+        self._get_packed_planner = lru_cache(2)(self._build_packed_planner)
         self._nodes = tuple(range(config.node_count))
         self._fan_out = config.fan_out
         self._bytes_per_s = min(config.relay_bytes_per_s, config.egress_bytes_per_s)
@@ -54,6 +56,15 @@ class RelayTree:
         indexes = [self._group_indexes[node] for node in range(config.node_count)]
         self._starts = tuple(bounds[index] for index in indexes)
         self._stops = tuple(bounds[index + 1] for index in indexes)
+
+    def get_planner(self, header: Header, is_packed: bool) -> StripePlanner:
+        return self._get_packed_planner(header.parent_qc.voters) if is_packed else self.planner
+
+    def get_layout(self, header: Header, is_packed: bool) -> StripeLayout:
+        return self.get_planner(header, is_packed).layout
+
+    def _build_packed_planner(self, voters: bytes) -> StripePlanner:
+        return StripePlanner(self._config, StripeLayout(self._config, voters))
 
     @property
     def has_shared_links(self) -> bool:

@@ -3,7 +3,8 @@
 The nodes of each zone form groups, and member i of every group relays *stripe* i. The leader sends
 a stripe's piece to one of them, the *root*. The root sends it to the stripe's other relays, and
 each relay to its own group. A node thus sends no piece but that of its own stripe, so a message
-needs no index. The layout never changes, which keeps the connections between zones warm.
+needs no index. A constant layout keeps the connections between zones warm, so it changes only while
+the QCs name the running nodes. Those then come first in each group: the layout is *packed*.
 """
 
 from collections.abc import Iterable, Sequence
@@ -15,7 +16,7 @@ import numpy as np
 from gact.arrays import BoolArray
 from gact.core.config import ClusterConfig
 from gact.core.local import flag_less, look_up
-from gact.crypto.bitmaps import unpack_bitmap
+from gact.crypto.bitmaps import has_node, unpack_bitmap
 from gact.crypto.hashing import hash_fields
 from gact.replication.payloads.reed_solomon import MAX_PIECE_COUNT
 
@@ -33,12 +34,22 @@ Group = tuple[int, ...]
 
 
 class StripeLayout:
-    def __init__(self, config: ClusterConfig) -> None:
-        node_count = config.node_count
-        self.zones = tuple(_deal_groups(config, nodes) for nodes in _list_zones(config))
+    def __init__(self, config: ClusterConfig, voters: bytes | None = None) -> None:
+        """With `voters`, the layout is packed for the QC that they have signed."""
+        node_count, self.is_packed = config.node_count, voters is not None
+
+        def is_omitted(node: int) -> bool:
+            return voters is not None and not has_node(voters, node)
+
+        self.zones = tuple(
+            tuple(tuple(sorted(group, key=is_omitted)) for group in _deal_groups(config, nodes))
+            for nodes in _list_zones(config)
+        )
         self.groups = groups = tuple(group for zone in self.zones for group in zone)
         self._has_distant_zones = len(self.zones) > 1 and config.max_round_trip_us > 0
         self.stripe_count = min(MAX_PIECE_COUNT, *map(len, groups))
+        signer_count = min(len(group) - sum(map(is_omitted, group)) for group in groups)
+        self.usable_count = min(self.stripe_count, signer_count)  # no relay of these is omitted
         positions = sorted(
             (node, index, stripe)
             for index, group in enumerate(groups)
@@ -63,9 +74,12 @@ class StripeLayout:
             2 * len(groups) * self.stripes[node] + self._zone_ranges[self.group_indexes[node]].stop
             for node in range(node_count)
         )
-        # Likewise each zone's groups. The slowest links are served first, since they need longest.
+        # Likewise each zone's groups. The slowest links are served first, since they need longest,
+        # and omitted nodes last.
         repeated = [group for zone in self.zones for group in zone * 2]
-        self._members = tuple(node for group in repeated for node in reversed(group))
+        self._members = tuple(
+            chain.from_iterable(sorted(group, key=is_omitted) for group in map(reversed, repeated))
+        )
         bounds = (0, *accumulate(map(len, repeated)))
         starts = [bounds[index + zone.start] for index, zone in enumerate(self._zone_ranges)]
         self._starts = tuple(starts[index] for index in self.group_indexes)
@@ -123,30 +137,24 @@ class StripeLayout:
         """Return nodes, and the index of the group's relay of each stripe."""
         return self._relays, [2 * len(self.groups) * stripe + group_index for stripe in stripes]
 
-    def count_delivered_pieces(
-        self, leader: int, voters: bytes, earlier_voters: bytes
-    ) -> tuple[int, ...] | None:
-        """Return, by the number of stripes, the fewest pieces that a group gets through signers.
+    def names_running_nodes(
+        self, leader: int, voters: bytes, earlier_voters: bytes, was_packed: bool
+    ) -> bool:
+        """Return whether two QCs agree, reach into every group, and also omit nodes near `leader`.
 
-        That needs two QCs that name the running nodes: they agree, reach into every group, and
-        also omit nodes near the leader. Otherwise return None: a QC omits distant nodes too.
+        Otherwise they may just omit distant nodes. After a packed round, any zone may be complete.
         """
         is_absent = self.find_absent_nodes(voters)
         stable_count = np.count_nonzero(is_absent & self.find_absent_nodes(earlier_voters))
         omitted_count = len(is_absent) - int.from_bytes(voters, "little").bit_count()
         if not self._has_distant_zones or 8 * stable_count <= 7 * omitted_count:
-            return None
-        zone = self._zone_ranges[self.group_indexes[leader]]
-        if 2 * is_absent[np.isin(self._group_array, zone)].mean() < is_absent.mean():
-            return None
-        relays = np.array([group[: self.stripe_count] for group in self.groups])
-        is_served, is_serving, others = ~is_absent, ~is_absent, self._successors
-        for _ in range(_MAX_ADOPTED_GROUP_COUNT):
-            is_serving &= is_absent[others]
-            is_served[others[is_serving]], others = True, self._successors[others]
-        has_root = ~is_absent[relays[zone]].all(axis=0)
-        has_root &= np.arange(self.stripe_count) != self.stripes[leader]
-        return (0, *np.cumsum(is_served[relays] & has_root, axis=1).min(axis=0).tolist())
+            return False
+        # The slower half of a group can miss a QC at any distance.
+        nodes = [
+            node for group in self.get_zone_groups(leader) for node in group[: len(group) // 2]
+        ]
+        near_fraction = is_absent[nodes].mean()
+        return was_packed or bool(2 * near_fraction >= is_absent.mean())
 
     def _find_absent_nodes(self, voters: bytes) -> BoolArray:
         """A QC has only the first votes, so a group with few of them may just be distant."""

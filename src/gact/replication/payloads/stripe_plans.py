@@ -7,6 +7,7 @@ from bisect import bisect
 from collections.abc import Sequence
 from functools import lru_cache
 from math import sqrt
+from statistics import median_low
 from typing import NamedTuple
 
 from gact.core.config import ClusterConfig
@@ -24,16 +25,19 @@ _MAX_SLOWDOWN, _MAX_LOSSY_SLOWDOWN = 2.0, 1.05  # against the fastest number of 
 class StripePlan(NamedTuple):
     data_count: int  # the pieces that restore the payload
     sent_count: int
+    is_packed: bool = False
 
 
 class StripePlanner:
     """Its estimates use the declared links, and omit the propagation delay."""
 
     def __init__(self, config: ClusterConfig, layout: StripeLayout) -> None:
-        self._config, self._layout, groups = config, layout, layout.groups
+        self._config, self.layout, groups = config, layout, layout.groups
         self._copy_count = len(groups) + max(map(len, groups)) - 2  # that one root sends
-        self._rates = [  # by stripe. A few slower relays count as lost.
-            sorted(config.get_link_bytes_per_s(group[stripe]) for group in groups)[len(groups) // 4]
+        # A few slower relays count as lost, unless the quorum needs every group.
+        rank = 0 if layout.is_packed else len(groups) // 4
+        self._rates = [  # by stripe
+            sorted(config.get_link_bytes_per_s(group[stripe]) for group in groups)[rank]
             for stripe in range(layout.stripe_count)
         ]
         rates = [config.get_link_bytes_per_s(node) for node in range(config.node_count)]
@@ -41,6 +45,7 @@ class StripePlanner:
         self._slowest_round_bytes = slowest_rate * config.round_interval_us // 1_000_000
         self._slowest_bits = sum((rate == slowest_rate) << node for node, rate in enumerate(rates))
         self._round_trip_us = 0 if config.congestion_control == "none" else config.max_round_trip_us
+        self._stripe_counts = self._list_stripe_counts(rates)
         self._count_stripes = lru_cache(64)(self._compute_stripe_count)
         self.estimate_path_us = lru_cache(4)(self._estimate_path_us)
         self.min_striped_bytes = config.min_striped_bytes or bisect(
@@ -53,26 +58,26 @@ class StripePlanner:
         leader: int,
         loss_fraction: float = 0,
         is_idle: bool = True,
-        delivered_counts: tuple[int, ...] | None = None,
         max_expansion: int = MAX_EXPANSION,
     ) -> StripePlan:
         """`is_idle` tells that the roots' connections have closed. CUBIC's are always cold.
 
         The leader's own stripe is left out, and not replaced: another one would be cold.
-        `delivered_counts`, by the number of stripes, replace the estimate from `loss_fraction`.
         """
         is_cold = is_idle or self._config.congestion_control == "cubic"
         is_cold &= 8 * self.estimate_slow_start_us(payload_bytes) > self._config.round_interval_us
         # Sizes are rounded up to an eighth of an octave, so most rounds find their count cached.
         shift = max(payload_bytes.bit_length() - 4, 0)
-        expected_counts = _list_expected_counts(self._layout.stripe_count, loss_fraction)
+        expected_counts = _list_expected_counts(self.layout.stripe_count, loss_fraction)
         cold_bytes = is_cold * -(-payload_bytes >> shift) << shift
-        count = self._count_stripes(cold_bytes, delivered_counts or expected_counts)
-        sent_count = count - (self._layout.stripes[leader] < count)
-        sent_count = min(sent_count, self._layout.stripe_count - 1)
-        data_count = delivered_counts[count] if delivered_counts else expected_counts[sent_count]
+        count = self._count_stripes(cold_bytes, expected_counts)
+        sent_count = count - (self.layout.stripes[leader] < count)
+        sent_count = min(sent_count, self.layout.stripe_count - 1)
+        data_count = expected_counts[sent_count]
         min_count = -(-sent_count // max_expansion)
-        return StripePlan(min(max(data_count, min_count), sent_count), sent_count)
+        return StripePlan(
+            min(max(data_count, min_count), sent_count), sent_count, self.layout.is_packed
+        )
 
     def limit_expansion(self, payload_bytes: int, voters: bytes) -> int:
         """Return what the slowest links carry if their nodes miss the QC, or else MAX_EXPANSION.
@@ -90,7 +95,7 @@ class StripePlanner:
         plan = self.select_plan(payload_bytes, leader)
         piece_bytes = payload_bytes // plan.data_count + _PIECE_OVERHEAD_BYTES
         leader_bytes_per_s = self._config.get_link_bytes_per_s(leader)
-        last_stripe = self._layout.get_stripe(plan.sent_count - 1, leader)
+        last_stripe = self.layout.get_stripe(plan.sent_count - 1, leader)
         return (
             1_000_000 * plan.sent_count * piece_bytes // leader_bytes_per_s
             + self.estimate_stripe_us(piece_bytes, last_stripe)
@@ -106,6 +111,21 @@ class StripePlanner:
         flight_count = (-(-size_bytes // INITIAL_WINDOW_BYTES)).bit_length()
         return max(flight_count - 1, 0) * self._round_trip_us
 
+    def _list_stripe_counts(self, rates: Sequence[int]) -> range:
+        """Return the candidates. On long round trips, BBR and a packed layout use all fast relays.
+
+        A few relays are easily overloaded, and a stripe that is first used during a fault is cold.
+        """
+        config, layout = self._config, self.layout
+        min_count, is_distant = 0, 8 * self._round_trip_us > config.round_interval_us
+        if is_distant and (layout.is_packed or config.congestion_control == "bbr"):
+            slow_rate = median_low(rates) // 2
+            relays = (group[: layout.usable_count] for group in layout.groups)
+            min_count = min(sum(rates[node] > slow_rate for node in nodes) for nodes in relays)
+        # Only some leaders could use the last stripe, so it would be cold.
+        min_count = max(min(min_count, layout.stripe_count - 1), MIN_STRIPE_COUNT)
+        return range(min_count, max(layout.usable_count, min_count) + 1)
+
     def _compute_stripe_count(self, cold_bytes: int, data_counts: tuple[int, ...]) -> int:
         """Return the fewest stripes that are nearly the fastest for a payload of `cold_bytes`.
 
@@ -119,12 +139,12 @@ class StripePlanner:
             lossless_us = min(self._list_times_us(0, range(len(data_counts))).values())
             limit_us = max(_MAX_SLOWDOWN * lossless_us, _MAX_LOSSY_SLOWDOWN * best_us)
         counts = (count for count, time_us in times_us.items() if time_us <= limit_us)
-        return next(counts, self._layout.stripe_count)
+        return next(counts, self._stripe_counts[-1])
 
     def _list_times_us(self, cold_bytes: int, data_counts: Sequence[int]) -> dict[int, int]:
         """Return the time of each number of stripes that is expected to deliver a piece."""
         times_us, leader_bytes_per_s = {}, self._rates[len(self._rates) // 2]
-        for count in range(MIN_STRIPE_COUNT, self._layout.stripe_count + 1):
+        for count in self._stripe_counts:
             if (data_count := data_counts[count]) > 0:
                 piece_bytes = (cold_bytes or MAX_WINDOW_BYTES) // data_count + _PIECE_OVERHEAD_BYTES
                 window_us = self._round_trip_us * piece_bytes // MAX_WINDOW_BYTES
@@ -142,12 +162,15 @@ class StripePlanner:
         whole_us += self.estimate_slow_start_us(payload_bytes)
         if whole_us <= config.round_interval_us // 2:
             return False
-        return 4 * whole_us > 5 * self.estimate_path_us(payload_bytes, self._layout.groups[0][-1])
+        return 4 * whole_us > 5 * self.estimate_path_us(payload_bytes, self.layout.groups[0][-1])
 
 
 @lru_cache(64)
 def _list_expected_counts(stripe_count: int, loss_fraction: float) -> tuple[int, ...]:
-    """Return, by the number of sent pieces, how many reach most groups."""
+    """Return, by the number of sent pieces, how many reach most groups.
+
+    Rounding down makes any past loss cost one piece of parity, which is too much among a few.
+    """
     margin = _PARITY_DEVIATION_COUNT * sqrt(loss_fraction * (1 - loss_fraction))
     counts = range(stripe_count + 1)
-    return tuple(int(count * (1 - loss_fraction) - margin * sqrt(count)) for count in counts)
+    return tuple(round(count * (1 - loss_fraction) - margin * sqrt(count)) for count in counts)

@@ -64,5 +64,5 @@ def build_header_statement(cluster_id: bytes, header: Header) -> bytes:
 
 def build_piece_statement(cluster_id: bytes, piece: Piece, data_digest: bytes) -> bytes:
     """`data_digest` covers the piece's data and its index."""
-    counts = piece.data_count, piece.sent_count, piece.attempt
+    counts = piece.data_count, piece.sent_count, piece.attempt, piece.is_packed
     return b"piece" + hash_fields("piece", cluster_id, piece.header.digest, *counts, data_digest)
