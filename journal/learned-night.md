@@ -84,3 +84,8 @@ cores, every command was acknowledged, and no promise failed. Each row is one ru
 | Simulated | 1,231 | 5,440 | 5,511 | 8 | 9,130 |
 
 The mean is within 5%. **The p99 is 40% too high, against a target of 35%, and real catch-up takes three times as long.** Neither cause was examined.
+
+## The first complete runs
+
+**The questions.** No part of the night with `forged-messages` has reached its verdicts, and 32 cores need over an hour for a fifth. Do its trials end, what do they cost, and which
+differences stay open? Twelve hosts of 8 cores and a runner answer that for the same fifth. The whole night then runs once, from the release's code, with two lost hosts.
