@@ -89,3 +89,7 @@ The mean is within 5%. **The p99 is 40% too high, against a target of 35%, and r
 
 **The questions.** No part of the night with `forged-messages` has reached its verdicts, and 32 cores need over an hour for a fifth. Do its trials end, what do they cost, and which
 differences stay open? Twelve hosts of 8 cores and a runner answer that for the same fifth. The whole night then runs once, from the release's code, with two lost hosts.
+
+**The fifth, at 692fc0cb,** was stopped after 27 minutes with 69 of 80 verdicts, when two thirds of the cores were idle. Nothing crashed. It had used 23 core-hours and 13 GB: 46,200 CPU-s for later
+trials, and 34,500 for runs, over half of them replicates. An experiment had up to 13 differences. Nearly all were noise, and took 20 to 130 forks each. The last experiments waited for the 50M model,
+whose runs took up to 1,100 s for 190 CPU-s, and for replicate pairs of `forged-messages`. The whole night cannot fit on one borrowed host's disk, so it runs as five campaigns, by scenario.
