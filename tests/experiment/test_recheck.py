@@ -22,8 +22,9 @@ from gact.evidence.manifest import (
 )
 from gact.experiment.recheck import recheck_experiment
 from gact.runtime.replay.experiment import replay_run
-from gact.verdict.experiment import compute_verdict, read_verdict
+from gact.verdict.experiment import read_verdict
 from tests.campaign.support import GACT, find_borderline_experiment, read_files, run_gact
+from tests.support.verdicts import compute_verdict
 
 CLIENT_RECORDS = "clients/outcomes.trace"
 

@@ -11,12 +11,12 @@ from gact.report.page import write_report
 from gact.runtime.sim.experiment import run_sim
 from gact.spec.loading import build_experiment, load_experiment
 from gact.verdict.assessment import assess_arms
-from gact.verdict.experiment import compute_verdict
 from gact.verdict.measurements import identify_statistic, measure_pair
 from gact.verdict.pairs import PairDurations, list_pair_runs
 from gact.verdict.phases import list_phases
 from gact.verdict.results import PairValues
 from gact.verdict.summary import load_summary
+from tests.support.verdicts import compute_verdict
 
 LONG_TIMEOUTS = {
     "load": {"rate_per_s": 100, "session_count": 2},

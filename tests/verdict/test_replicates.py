@@ -22,13 +22,13 @@ from gact.spec.verdict import VerdictSpec
 from gact.verdict.assessment import assess_arms
 from gact.verdict.experiment import (
     assess_directory,
-    compute_verdict,
     read_verdict,
     store_assessment,
     write_verdict,
 )
 from gact.verdict.pairs import PairRequest, list_pair_runs
 from gact.verdict.summary import load_summary
+from tests.support.verdicts import compute_verdict
 from tests.trace.builders import read_records, update_manifest, write_records
 
 CRASH = {"kind": "crash", "nodes": "all", "window_s": [10, 15]}

@@ -27,7 +27,7 @@ from gact.verdict.comparison import Pair
 from gact.verdict.document import build_verdict
 from gact.verdict.pairs import list_pair_runs
 from gact.verdict.results import Verdict
-from gact.verdict.summary import ArmSummary, compute_summary, load_summary
+from gact.verdict.summary import ArmSummary, load_summary
 from gact.verdict.trials import add_pair_trials
 
 
@@ -51,12 +51,6 @@ def _write_series(directory: Path, advised: ArmSummary, control: ArmSummary | No
     from gact.verdict.timeseries import write_timeseries  # polars is slow to import
 
     write_timeseries(directory, advised, control)
-
-
-def compute_verdict(directory: Path, *, thresholds: VerdictSpec | None = None) -> Verdict:
-    """Use no stored summary and write nothing. `thresholds` replaces the `[verdict]` table."""
-    summarize_run = partial(compute_summary, thresholds=thresholds)
-    return build_verdict(assess_directory(directory, summarize_run, rechecks_trials=True))
 
 
 def assess_directory(
