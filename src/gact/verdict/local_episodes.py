@@ -105,23 +105,30 @@ def _iterate_unusual_times_s(run: ArmSummary, gap: Metric) -> Iterator[float]:
     spec, seconds = run.manifest.spec, defaultdict[str, set[int]](set)
     for kind, (start_s, end_s) in list_minority_windows_s(spec):
         seconds[kind].update(range(ceil(start_s), ceil(end_s)))
-    advice = {int(item.time_s): item for item in run.advice_in_force}
+    # A single node's value can be noise, and a node in baseline mode backs off by itself.
+    timeouts_ms, batch_limits = run.series["timeout_ms"], run.series["batch_limit"]
+    counts = zip(
+        run.series["evaluation_count"], run.series["advised_evaluation_count"], strict=True
+    )
+    is_advised = [2 * advised_count > count for count, advised_count in counts]
 
-    def sort_usual_values(name: str, baseline: int) -> list[float]:
+    def sort_usual_values(values: list[int], baseline: int) -> list[float]:
         """Return the baseline's value, and the median of the run's seconds."""
-        values = [getattr(advice.get(x), name, baseline) for x in range(ceil(spec.duration_s))]
-        return sorted((baseline, median(values)))
+        items = (x if flag else baseline for x, flag in zip(values, is_advised, strict=True))
+        return sorted((baseline, median(items)))
 
-    short_ms, long_ms = sort_usual_values("timeout_ms", spec.cluster.base_timeout_ms)
-    batch_limit, _ = sort_usual_values("batch_limit", spec.guard.get_baseline_batch_limit())
+    short_ms, long_ms = sort_usual_values(timeouts_ms, spec.cluster.base_timeout_ms)
+    batch_limit, _ = sort_usual_values(batch_limits, spec.guard.get_baseline_batch_limit())
     measures: list[Callable[[int], float]] = [
-        lambda x: gap.compute_excess(advice[x].timeout_ms, long_ms),
-        lambda x: gap.compute_excess(short_ms, advice[x].timeout_ms),
-        lambda x: batch_limit / _MIN_BATCH_RATIO - advice[x].batch_limit,
+        lambda x: gap.compute_excess(timeouts_ms[x], long_ms),
+        lambda x: gap.compute_excess(short_ms, timeouts_ms[x]),
+        lambda x: batch_limit / _MIN_BATCH_RATIO - batch_limits[x],
     ]
     for _, exposed in sorted(seconds.items()):
         for measure_excess in measures:
-            excesses = {x: measure_excess(x) for x in sorted(exposed & advice.keys())}
+            excesses = {
+                x: measure_excess(x) for x, flag in enumerate(is_advised) if flag and x in exposed
+            }
             if (time_s := _find_peak_time_s(excesses)) is not None:
                 yield time_s
 
