@@ -33,3 +33,21 @@ def test_only_an_unforked_phase_under_a_weakened_guard_needs_pairs(
 ):
     spec = build_spec(window_s, guard_level)
     assert count_required_runs(spec, spec.verdict, "sim", can_fork=True) == expected_count
+
+
+@pytest.mark.parametrize(
+    ("guard_level", "period_ms", "runtime", "expected_count"),
+    [
+        ("off", 100, "sim", 9),
+        ("full", 4000, "sim", 9),
+        ("full", 100, "sim", 1),
+        ("off", 100, "live", 1),
+    ],
+)
+def test_weakened_guard_or_slow_pattern_needs_pairs_without_an_episode(
+    guard_level, period_ms, runtime, expected_count
+):
+    phase = {"timeout_ms": 50, "period_ms": period_ms, "pattern": [False, True]}
+    advisor = {"kind": "scripted", "phases": [phase]}
+    spec = build_experiment({"advisor": advisor, "guard": {"level": guard_level}})
+    assert count_required_runs(spec, spec.verdict, runtime, runtime == "sim") == expected_count

@@ -44,8 +44,8 @@ def count_required_runs(
     counts = [1 if can_fork and has_episodes else _count_required_trials(spec, thresholds)]
     if has_episodes and not can_fork:
         counts.append(_WHOLE_PAIR_TRIAL_COUNTS[runtime])
-    is_unbounded = _is_weakened(spec) and (spec.advisor.is_external or _has_unforked_phase(spec))
-    if runtime == "sim" and (is_unbounded or (has_episodes and _has_slow_pattern(spec))):
+    is_unforked = spec.advisor.is_external or not has_episodes or _has_unforked_phase(spec)
+    if runtime == "sim" and ((_is_weakened(spec) and is_unforked) or _has_slow_pattern(spec)):
         counts.append(_WEAKENED_GUARD_TRIAL_COUNT)
     return max(counts)
 
@@ -69,9 +69,9 @@ def _has_slow_pattern(spec: ExperimentSpec) -> bool:
 
 
 def _has_unforked_phase(spec: ExperimentSpec) -> bool:
-    """Return whether there are episodes, and a phase's `window_s` overlaps none of them."""
+    """Return whether a phase's `window_s` overlaps no sampled episode."""
     windows_s = [x.window_s for x in sample_episodes(list_episodes(spec)) if not x.is_interior]
-    return bool(windows_s) and any(
+    return any(
         all(
             end_s <= phase.window_s[0] or phase.window_s[1] <= start_s
             for start_s, end_s in windows_s
