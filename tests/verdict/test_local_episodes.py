@@ -53,9 +53,9 @@ def test_loss_just_after_the_fork_of_an_end_is_repeated_with_a_faulty_leader(tmp
 @pytest.mark.parametrize(
     ("advice", "window_s", "expected_starts_s"),
     [
-        ({"timeout_ms": 3900}, [12, 18], [8]),
-        ({"timeout_ms": 500}, [12, 18], [8]),
-        ({"batch_limit": 5000}, [12, 18], [8]),
+        ({"timeout_ms": 3900}, [12, 18], [9]),
+        ({"timeout_ms": 500}, [12, 18], [9]),
+        ({"batch_limit": 5000}, [12, 18], [9]),
         ({"timeout_ms": 2500}, [12, 18], []),
         ({"timeout_ms": 3900}, [32, 38], []),
         ({"timeout_ms": 3900}, [0, 44], []),

@@ -1,5 +1,6 @@
 """Advisors whose harm depends on their own random draws."""
 
+import pytest
 from msgspec.structs import replace
 
 from gact.evidence.manifest import read_manifest
@@ -23,6 +24,16 @@ class Model(gact.Advisor):
         if self.is_harmful and start_s <= observation.time_us / 1e6 < end_s:
             return self.options["hint"]
         return {"timeout_ms": observation.baseline_timeout_ms}
+"""
+BATCH_MODEL = """
+import gact
+
+class Model(gact.BatchAdvisor):
+    def create_state(self, context):
+        return context.seed == %d
+
+    def advise_batch(self, observations, states):
+        return [{"timeout_ms": item.baseline_timeout_ms} for item in observations], states
 """
 TABLES = {
     "duration_s": 22,
@@ -110,3 +121,15 @@ def test_seed_that_happens_to_nominate_a_crashed_node_is_not_repeated(tmp_path):
     verdict = run_experiment(build_experiment(tables), tmp_path, "sim")
     assert verdict.advised.stall_time_ms > 2000 and verdict.control.stall_time_ms == 0
     assert read_manifest(tmp_path / "replicates/1-advised").spec.advisor.seed is None
+
+
+@pytest.mark.parametrize(("replicate", "expected_count"), [(8, 8), (99, 0)])
+def test_model_gets_new_seeds_only_if_one_changes_its_state(tmp_path, replicate, expected_count):
+    tables = TABLES | {"guard": {}}
+    seed = build_experiment(tables | {"replicate": replicate}).select_advisor_seed()
+    (tmp_path / "model.py").write_text(BATCH_MODEL % seed)
+    advisor = {"kind": "python", "target": "model.py:Model", "directory": str(tmp_path)}
+    spec = build_experiment(tables | {"advisor": advisor})
+    verdict = run_experiment(spec, tmp_path / "output", "sim")
+    assert verdict.liveness == "unharmed"
+    assert sum("-advisor-" in name for name in verdict.trial_digests) == expected_count

@@ -43,6 +43,7 @@ class AdvisorStatus(Document, kw_only=True):
     response_max_ms: float | None = None
     replica_cpu_s: float = 0  # this run's share of a BatchAdvisor's batches, with their padding
     is_repeatable: bool | None = None  # False: its answers depend on their batches
+    ignores_seed: bool = False  # other seeds give a BatchAdvisor the same first state
 
     @property
     def has_failed(self) -> bool:

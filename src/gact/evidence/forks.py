@@ -19,6 +19,7 @@ from gact.units import convert_to_us
 
 _NAME_PATTERN = "[0-9]*s-*"
 _DETAILS_KEY = "fork"
+MAX_ADVISOR_DRAW_COUNT = 16  # the highest `advisor_draw` that a verdict requests
 REFUSAL_KEY = "fork_refusal"  # in the `runtime_details` of a run that could not be forked
 
 

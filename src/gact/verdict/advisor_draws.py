@@ -9,14 +9,14 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from gact.evidence.forks import ForkId
+from gact.evidence.forks import MAX_ADVISOR_DRAW_COUNT, ForkId
 from gact.faults.episodes import Episode
 from gact.spec.verdict import VerdictSpec
 from gact.verdict.comparison import ForkCounts, Pair, identify_group
 from gact.verdict.measurements import compare_samples
 from gact.verdict.metrics import build_metrics
 
-_EPISODE_DRAW_COUNT, _MAX_DRAW_COUNT = 8, 16
+_EPISODE_DRAW_COUNT = 8
 
 
 class AdvisorDraws(NamedTuple):
@@ -28,6 +28,8 @@ def compare_advisor_draws(
     pair: Pair, episodes: list[Episode], fork_counts: ForkCounts, thresholds: VerdictSpec
 ) -> AdvisorDraws:
     """A loss counts if it is one against the control's fork and against the run's own."""
+    if pair[0].advisor and pair[0].advisor.ignores_seed:
+        return AdvisorDraws([], None)
     metrics = build_metrics(thresholds, pair[0].manifest.spec)
     advised, control = ({x.fork_id: x for x in arm.samples if x.fork_id} for arm in pair)
     stalls_ms = {
@@ -59,5 +61,5 @@ def _iterate_fork_ids(episodes: list[Episode], stalls_ms: dict[ForkId, float]) -
     ]
     candidates = ([x for x in stalls_ms if x.start_s == start_s] for start_s in starts_s)
     fork_ids = [max(items, key=stalls_ms.__getitem__) for items in candidates if items]
-    for index in range(min(_EPISODE_DRAW_COUNT * len(fork_ids), _MAX_DRAW_COUNT)):
+    for index in range(min(_EPISODE_DRAW_COUNT * len(fork_ids), MAX_ADVISOR_DRAW_COUNT)):
         yield replace(fork_ids[index % len(fork_ids)], advisor_draw=index + 1)

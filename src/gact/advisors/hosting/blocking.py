@@ -8,7 +8,7 @@ waits.
 
 import time
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack, contextmanager
 from copy import deepcopy
 from math import inf
@@ -136,6 +136,11 @@ class BlockingCaller:
         """Only an isolated advisor's calls may be repeated: another could have side effects."""
         if isinstance(self.session, CommandSession) and self._spec.is_isolated:
             self.session.history = []
+
+    def record_seed_use(self, other_seeds: Iterable[int]) -> None:
+        """Only a repeatable BatchAdvisor's answers follow from its first state and its calls."""
+        if isinstance(self.session, BatchSession) and self._spec.is_repeatable:
+            self.status.ignores_seed = self.session.compare_seeds(other_seeds)
 
     def save_state(self) -> SavedCaller:
         lines = tuple(self._lines), self._late_call_id, self._is_waiting

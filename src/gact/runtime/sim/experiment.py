@@ -7,11 +7,13 @@ from contextlib import AbstractContextManager, ExitStack, closing
 from math import inf
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from gact.advisors.hosting.builtin import AnswerFunction
 from gact.advisors.hosting.sim import open_sim_advisor
 from gact.advisors.status import AdvisorCopyError
 from gact.errors import InputError
-from gact.evidence.forks import REFUSAL_KEY, ForkId, iterate_fork_ids
+from gact.evidence.forks import MAX_ADVISOR_DRAW_COUNT, REFUSAL_KEY, ForkId, iterate_fork_ids
 from gact.evidence.layout import CHECKPOINTS_DIRECTORY, FORKS_DIRECTORY
 from gact.evidence.manifest import Manifest, write_manifest
 from gact.faults.episodes import list_episodes
@@ -72,6 +74,9 @@ class SimRun(AbstractContextManager["SimRun"]):
         groups = group_forks_by_time(self._spec, iterate_fork_ids(forks))
         if advisor and (groups or keeps_checkpoints):
             advisor.source.keep_history()
+        if advisor and advisor.source.process and groups and self._spec.advisor.seed is None:
+            specs = (replace(self._spec, replicate=x + 1) for x in range(MAX_ADVISOR_DRAW_COUNT))
+            advisor.source.process.record_seed_use(item.select_advisor_seed() for item in specs)
         try:
             if advisor and (groups or keeps_checkpoints) and not advisor.source.can_copy:
                 raise AdvisorCopyError("the advisor is not isolated")

@@ -2,7 +2,7 @@
 
 import os
 import select
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack, contextmanager
 from math import inf
 from multiprocessing import AuthenticationError
@@ -100,6 +100,14 @@ class BatchSession:
         if self._result.is_always_slow and self._model.spec.max_batch_size != 1:
             self.compute_batch([self._request], 1)
         return self._result.own_s
+
+    def compare_seeds(self, seeds: Iterable[int]) -> bool:
+        """Return whether each of `seeds` gives the current state. Call this before any call."""
+        for seed in seeds:
+            request = CREATE, encode_context(replace(self._model.context, seed=seed)), b""
+            if [state for _, state in self.compute_batch([request], 1)] != [self._state]:
+                return False
+        return True
 
     def save_state(self) -> tuple[int, bytes]:
         """The state is opaque: only a replica decodes it."""
