@@ -31,12 +31,12 @@ class SealedDocument(Document, kw_only=True):
 DocumentT = TypeVar("DocumentT", bound=Document)
 
 
-def write_document(path: Path, document: Document) -> None:
+def write_document(path: Path, document: Document, is_indented: bool = True) -> None:
     content = msgspec.json.encode(document)
     if isinstance(document, SealedDocument):
         table = msgspec.json.decode(content)
         content = msgspec.json.encode(table | {_CHECKSUM_KEY: hash_table(table)})
-    write_durably(path, msgspec.json.format(content) + b"\n")
+    write_durably(path, (msgspec.json.format(content) if is_indented else content) + b"\n")
 
 
 def read_document(path: Path, document_type: type[DocumentT]) -> DocumentT:

@@ -124,11 +124,11 @@ class ReplayResult(SealedDocument, kw_only=True):
     difference: str | None = None  # the first one, with its node and position
 
 
-def write_manifest(run_directory: Path, manifest: Manifest) -> None:
+def write_manifest(run_directory: Path, manifest: Manifest, is_indented: bool = True) -> None:
     """The manifest marks a run as finished, so the evidence is synced before it."""
     sync_tree(run_directory)
-    file_digests = hash_evidence_files(run_directory)
-    write_document(run_directory / MANIFEST_FILE, replace(manifest, file_digests=file_digests))
+    manifest = replace(manifest, file_digests=hash_evidence_files(run_directory))
+    write_document(run_directory / MANIFEST_FILE, manifest, is_indented)
 
 
 def hash_evidence_files(run_directory: Path) -> dict[str, str]:

@@ -105,7 +105,8 @@ class ForkRunner:
             trace=recorder.close(),
             faults=simulation.fault_log.list_records(),
         )
-        write_manifest(directory, record.complete_manifest(manifest))
+        # Indentation would be a tenth of a fork's bytes.
+        write_manifest(directory, record.complete_manifest(manifest), is_indented=False)
 
 
 def _call_in_child(function: Callable[[], None]) -> struct_rusage:
