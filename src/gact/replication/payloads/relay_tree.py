@@ -9,7 +9,7 @@ from gact.core.effects import Relay
 from gact.core.local import look_up, read_exact
 from gact.replication.messages.blocks import Header
 from gact.replication.messages.unions import Message
-from gact.replication.payloads.stripe_layout import StripeLayout
+from gact.replication.payloads.stripe_layout import OPEN_ROUND_COUNT, StripeLayout
 from gact.replication.payloads.stripe_plans import StripePlanner
 
 _MIN_HOST_NODE_COUNT = 4
@@ -23,7 +23,8 @@ class RelayTree:
         self._config = config
         self.stripe_layout = StripeLayout(config)
         self.planner = StripePlanner(config, self.stripe_layout)
-        self._get_packed_planner = lru_cache(2)(self._build_packed_planner)
+        # Otherwise a faulty peer's pieces of earlier rounds could evict the current layout.
+        self._get_packed_planner = lru_cache(OPEN_ROUND_COUNT)(self._build_packed_planner)
         self._nodes = tuple(range(config.node_count))
         self._fan_out = config.fan_out
         self._bytes_per_s = min(config.relay_bytes_per_s, config.egress_bytes_per_s)
