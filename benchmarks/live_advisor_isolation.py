@@ -33,10 +33,11 @@ def main() -> None:
     parser.add_argument("--nodes", type=int, default=31)
     parser.add_argument("--duration", type=float, default=30, help="in seconds")
     parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--first-seed", type=int, default=1)
     parser.add_argument("--advisors", nargs="+", choices=ADVISORS, default=ADVISORS)
     arguments = parser.parse_args()
     latencies_ms: dict[str, list[float]] = {name: [] for name in ("none", *arguments.advisors)}
-    for seed in range(1, arguments.repeats + 1):
+    for seed in range(arguments.first_seed, arguments.first_seed + arguments.repeats):
         for name in latencies_ms:
             table = {
                 "seed": seed,

@@ -42,7 +42,8 @@ def run_campaign(arguments, directory):
     advisor |= {"replica_count": arguments.replicas} if arguments.replicas else {}
     settings = {"duration_s": arguments.duration, "cluster.node_count": arguments.nodes}
     campaign = {"runtime": "sim", "replay_fraction": 0, "set": settings | {"advisor": advisor}}
-    campaign["experiments"] = [{"sweep": {"seed": list(range(1, arguments.runs + 1))}}]
+    seeds = range(arguments.first_seed, arguments.first_seed + arguments.runs)
+    campaign["experiments"] = [{"sweep": {"seed": list(seeds)}}]
     (directory / "campaign.toml").write_text(tomli_w.dumps(campaign))
     plan = gact.load_campaign(directory / "campaign.toml", control=False)
     gact.run_campaign(plan, directory / "output", arguments.workers)
@@ -55,6 +56,7 @@ def main():
     parser.add_argument("--size", default="50M")
     for name, default in (("runs", 32), ("batch-size", 16), ("nodes", 150), ("duration", 120)):
         parser.add_argument(f"--{name}", type=int, default=default)
+    parser.add_argument("--first-seed", type=int, default=1)
     parser.add_argument("--workers", type=int)
     parser.add_argument("--replicas", type=int)
     arguments, has_ended, samples = parser.parse_args(), threading.Event(), []
