@@ -96,12 +96,20 @@ and missed a model of 210 ms against 200.
 A replica repeats a slow batch. If that is slow again, each run repeats its call alone, so a large batch or another run's input
 voids nothing. If it is quick, the model had a delay of its own, which voids the batch's runs; a campaign retries them.
 
+A model's independent test then broke this rule three ways:
+
+| Model | Result | Fix |
+|---|---|---|
+| 700 ms from call 66 on, with a deadline of 800 and rounds of 400 | A verdict, with advice in force 84% of the time instead of at most 40%: each call really waits for the previous one | Calls above half the deadline and above their modelled time are timed exactly, and their wait for each other counts. |
+| A learner that rewrites 1 GB of weights in 45 ms | Void: in a fork, copying those pages took 818 ms | In a branch, system time does not count. |
+| It compiles for 1 s in its second call | Void in every attempt | The first four calls of a process are exempt, instead of one. |
+
 **Limits.**
 
 - The own time is a lower bound. The caller cannot know when an answer arrived during its own last wait for a core, which explains
   the 9 above. One detected call in a run or its forks suffices.
-- The first call of a process is exempt, as in the trial: it may compile the model, and in a fork it follows the reseeding. A
-  replica's first batch of each size counts with its repetition.
+- The first four calls of a process are exempt, and so is a branch's first, which follows the reseeding. A replica repeats a slow batch
+  among its first four of a size.
 - These count as the model's time, so they can void a run but cannot change a verdict: a wait for a disk or an outside server, a
   SIGSTOP to the advisor alone, and the wait for a core of a process that exits during the call, or on a kernel without `schedstat`.
 - A model with a random tail beyond the deadline needs `latency` now, because the drawn late calls are not the really late ones.

@@ -248,9 +248,18 @@ def test_slow_call_is_late_with_the_latency_that_the_error_recommends(tmp_path, 
 
 
 @pytest.mark.parametrize("keys", [{}, BATCH_MODEL])
-def test_slow_first_call_does_not_void_the_run(tmp_path, table, keys):
-    verdict = run_experiment(tmp_path, write_slow_model(tmp_path, table, [0], **keys))
+def test_slow_warm_up_does_not_void_the_run(tmp_path, table, keys):
+    verdict = run_experiment(tmp_path, write_slow_model(tmp_path, table, [0, 1], **keys))
     assert verdict.advisor["call_count"] > 78
+
+
+def test_calls_that_would_wait_for_each_other_beyond_the_deadline_void_the_run(tmp_path, table):
+    keys = {"duration_s": 40, "guard": {"advice_deadline_ms": 800}}
+    lone = write_slow_model(tmp_path, table, [70], "time.sleep(0.6)") | keys
+    assert run_experiment(tmp_path, lone, "lone").advisor["call_count"] > 78
+    queued = write_slow_model(tmp_path, table, range(70, 78), "time.sleep(0.6)") | keys
+    with pytest.raises(RunError, match="the advisor has turned slow"):
+        run_experiment(tmp_path, queued)
 
 
 def test_slow_batches_of_quick_calls_do_not_void_the_run(tmp_path, table):
@@ -295,3 +304,21 @@ def test_suspension_of_the_caller_is_not_the_advisors_time():
     timer.start_call(0.2)
     timer.poll_descriptors(SimpleNamespace(poll=lambda timeout_ms: time.sleep(0.3) or [(0, 1)]))
     assert timer.measure_own_time_s() <= 0.025
+
+
+@pytest.mark.parametrize("is_branch", [False, True])
+def test_system_time_counts_only_outside_a_branch(is_branch):
+    def read_zeros(timeout_ms):
+        end_s = time.thread_time() + 0.002
+        while time.thread_time() < end_s:
+            os.readv(file.fileno(), [buffer])
+        return []
+
+    timer, buffer = CallTimer(lambda: [os.getpid()]), bytearray(1 << 22)
+    if is_branch:
+        timer.enter_branch()
+    with open("/dev/zero", "rb") as file:
+        timer.start_call(0.2)
+        for _ in range(200):
+            timer.poll_descriptors(SimpleNamespace(poll=read_zeros))
+    assert (timer.measure_own_time_s() > 0.2) != is_branch

@@ -31,6 +31,7 @@ from gact.system import Stopwatch, count_available_cores
 
 CallerMode = Literal["sim", "live", "standing"]
 _LIVE_TIMEOUT_S = 3.0
+_GRID_CELL_FACTOR = 2**0.25  # a trial's latency stands for times up to this multiple
 
 
 class SavedCaller(NamedTuple):
@@ -54,6 +55,7 @@ class BlockingCaller:
         self._is_measured = spec.latency == "measured"
         self._has_trial_latency = mode == "sim" and getattr(spec.latency, "trial_digest", None)
         self._mode = mode
+        self._previous_call_s = self._busy_until_s = 0.0  # virtual; see `_reject_late_answer`
         self._context = context
         self._tracker = tracker
         self.status = tracker.status
@@ -82,7 +84,10 @@ class BlockingCaller:
             return answer
         modelled_us = 0 if self._is_measured else self._latency.draw_latency_us()
         deadline_s = self._context.policy.advice_deadline_ms / 1000
-        limit_s = deadline_s if self._has_trial_latency and modelled_us <= 1e6 * deadline_s else inf
+        limit_s = inf
+        if self._has_trial_latency and modelled_us <= 1e6 * deadline_s:
+            # A call waits for at most one other, so two shorter ones meet the deadline.
+            limit_s = min(deadline_s, max(deadline_s / 2, _GRID_CELL_FACTOR * modelled_us / 1e6))
         start_s, self._is_waiting = time.monotonic(), True
         self.session.start_call(observation, limit_s)
         self._collect_lines(answer)
@@ -90,20 +95,28 @@ class BlockingCaller:
         self._tracker.count_response(duration_s)
         real_us = int(duration_s * 1e6) if self._is_measured or self._mode != "sim" else 0
         answer.latency_us = max(modelled_us, real_us)
-        if duration_s > limit_s and self.status.state == "ok":
-            self._reject_late_answer(answer, limit_s)
+        is_suspect = duration_s > limit_s and self.status.state == "ok"
+        if is_suspect and (own_s := self.session.measure_own_time_s()) > limit_s:
+            self._reject_late_answer(answer, own_s, deadline_s)
+        self._previous_call_s = observation.time_us / 1e6
         return answer
 
-    def _reject_late_answer(self, answer: Answer, deadline_s: float) -> None:
-        """Raise RunError unless the host caused the delay, since late hints would be applied."""
-        if (own_s := self.session.measure_own_time_s()) <= deadline_s:
+    def _reject_late_answer(self, answer: Answer, own_s: float, deadline_s: float) -> None:
+        """Raise RunError if the call's hints would be late, since the simulation would apply them.
+
+        A real call also waits for the previous one, until a newer call replaces it.
+        """
+        call_s = answer.time_us / 1e6
+        age_s = own_s + max(0, min(self._busy_until_s - call_s, call_s - self._previous_call_s))
+        self._busy_until_s = call_s + age_s
+        if age_s <= deadline_s:
             return
         remedy = 'set advisor.latency to its real times or to "measured"'
         if self._spec.gpu_count or not self._spec.is_isolated:
             remedy += ", or lower advisor.max_concurrent_run_count if it waited for other runs"
         raise RunError(
-            f"the run is void, because the advisor has turned slow: its call in round "
-            f"{answer.round} took {1000 * own_s:.0f} ms without the host's delays, which exceeds "
+            f"the run is void, because the advisor has turned slow: without the host's delays, its "
+            f"answer in round {answer.round} would take {1000 * age_s:.0f} ms, which exceeds "
             f"guard.advice_deadline_ms = {1000 * deadline_s:g}, but its trial measured about "
             f"{answer.latency_us / 1000:.0f} ms; {remedy}"
         )

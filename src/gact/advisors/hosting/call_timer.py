@@ -11,6 +11,9 @@ from contextlib import suppress
 from math import inf
 from typing import NamedTuple
 
+import psutil
+
+WARM_UP_CALL_COUNT = 4  # the first calls of a process, which may compile the model
 _MAX_POLL_INTERVAL_S = 0.05
 _POLLS_PER_LIMIT = 16  # a suspension of the caller adds at most two intervals to the own time
 
@@ -26,18 +29,22 @@ class CallTimer:
     def __init__(self, list_process_ids: Callable[[], list[int]]) -> None:
         self._list_process_ids = list_process_ids
         self._process_ids: list[int] | None = None  # cached, because a listing scans all of /proc
+        self._is_branch = False
+        self._start_system_s = 0.0
         self._limit_s = inf
         self._waiting_s = 0.0  # in which the advisor had no output ready
         self._empty_poll_times_s: tuple[float, float] | None = None  # if the latest had no event
         self._start_times: dict[str, SchedulerTimes] = {}
 
-    def forget_processes(self) -> None:
-        self._process_ids = None
+    def enter_branch(self) -> None:
+        """A forked advisor's system time does not count, since it copies the pages it writes."""
+        self._process_ids, self._is_branch = None, True
 
     def start_call(self, limit_s: float) -> None:
         self._limit_s, self._waiting_s, self._empty_poll_times_s = limit_s, 0.0, None
         if limit_s < inf:
             self._start_times = self._read_thread_times()
+            self._start_system_s = self._read_excluded_system_s()
 
     def poll_descriptors(self, poller: select.poll) -> dict[int, int]:
         if self._limit_s == inf:
@@ -57,14 +64,22 @@ class CallTimer:
         """Return the latest call's own time, or an upper bound within its limit."""
         if self._waiting_s <= self._limit_s:
             return self._waiting_s
-        self.forget_processes()
+        self._process_ids = None
         max_cpu_s = queue_s = 0.0
         for thread, times in self._read_thread_times().items():
             start = self._start_times.get(thread, SchedulerTimes())
             max_cpu_s = max(max_cpu_s, times.cpu_s - start.cpu_s)
             queue_s += times.run_queue_s - start.run_queue_s
         # Threads may wait for cores concurrently, so the difference is only a lower bound.
-        return min(self._waiting_s, max(self._waiting_s - queue_s, max_cpu_s))
+        own_s = min(self._waiting_s, max(self._waiting_s - queue_s, max_cpu_s))
+        return own_s - max(0, self._read_excluded_system_s() - self._start_system_s)
+
+    def _read_excluded_system_s(self) -> float:
+        system_s = 0.0
+        for process_id in (self._process_ids or ()) if self._is_branch else ():
+            with suppress(psutil.Error):  # it has exited
+                system_s += psutil.Process(process_id).cpu_times().system
+        return system_s
 
     def _read_thread_times(self) -> dict[str, SchedulerTimes]:
         if self._process_ids is None:

@@ -11,6 +11,7 @@ import zstandard
 
 from gact.advisors.context import AdvisorContext
 from gact.advisors.hosting import messages, worker_branches
+from gact.advisors.hosting.call_timer import WARM_UP_CALL_COUNT
 from gact.advisors.hosting.encoding import encode_observation
 from gact.advisors.hosting.external import ExternalAdvisor
 from gact.advisors.hosting.messages import Output
@@ -59,7 +60,7 @@ class CommandSession:
         self._timeout_s = timeout_s
         self._deadline_ms = context.policy.advice_deadline_ms
         self._call_id = -1
-        self._is_warm = False  # the first call of a process may compile the model, or reseed it
+        self._is_reseeding = False  # a branch does that before it reads its first call
         self._calls = deque[tuple[int, int]](maxlen=_RETAINED_CALL_COUNT)  # round and time_us
         self.history: list[PastCall] | None = None  # if a list, it collects the calls
 
@@ -68,9 +69,10 @@ class CommandSession:
         return self._process.is_running
 
     def start_call(self, observation: Observation, limit_s: float) -> None:
-        self._process.timer.start_call(limit_s if self._is_warm else inf)
-        self._is_warm = True
         self._call_id += 1
+        is_timed = self._call_id >= WARM_UP_CALL_COUNT and not self._is_reseeding
+        self._process.timer.start_call(limit_s if is_timed else inf)
+        self._is_reseeding = False
         self._calls.append((observation.round, observation.time_us))
         message = encode_observation(observation, self._call_id) + b"\n"
         self._process.send_message(message)
@@ -78,7 +80,7 @@ class CommandSession:
             self.history.append(PastCall(self._calls[-1], zstandard.compress(message, 1)))
 
     def measure_own_time_s(self) -> float:
-        """See `CallTimer.measure_own_time_s`. A process's first call counts as its setup."""
+        """See `CallTimer.measure_own_time_s`. It is 0 for a call that warms the model up."""
         return self._process.timer.measure_own_time_s()
 
     def save_state(self) -> list[PastCall]:
@@ -95,7 +97,7 @@ class CommandSession:
                 repeated = repeated.add_line(self._process.read_line(stopwatch, self._timeout_s))
             if repeated != call:
                 raise AdvisorCopyError(f"another process answered call {self._call_id} differently")
-        self.history, self._is_warm = list(history), bool(history)
+        self.history = list(history)
 
     def read_output(self, stopwatch: Stopwatch) -> Output | None:
         """Return None if `stopwatch` exceeds the timeout, or the process has ended."""
@@ -137,8 +139,8 @@ class CommandSession:
     def open_branch(self, seed: int) -> Iterator[Callable[[], None]]:
 
         def enter_branch() -> None:
-            self._is_branch, self._is_warm = True, False
-            self._process.timer.forget_processes()
+            self._is_branch = self._is_reseeding = True
+            self._process.timer.enter_branch()
 
         if not self.is_running:
             yield enter_branch

@@ -120,6 +120,8 @@ def _call_in_child(function: Callable[[], None]) -> struct_rusage:
             except AdvisorCopyError as copy_error:
                 writer.write(str(copy_error).encode())
                 os._exit(_COPY_EXIT_STATUS)
+            except RunError as run_error:
+                writer.write(str(run_error).encode())
             except BaseException:
                 writer.write(traceback.format_exc(limit=-3).encode())
             finally:

@@ -1,6 +1,7 @@
 """One sandboxed process that holds a model, and is started again after a failure."""
 
 import pickle
+from collections import Counter
 from contextlib import suppress
 from pathlib import Path
 from tempfile import mkdtemp
@@ -10,6 +11,7 @@ from msgspec.structs import replace
 
 from gact.advisors.hosting.batching.messages import BatchResult, Failure, Model, ModelInfo
 from gact.advisors.hosting.batching.worker import ADVISE, Request
+from gact.advisors.hosting.call_timer import WARM_UP_CALL_COUNT
 from gact.advisors.hosting.external import ExternalAdvisor
 from gact.advisors.hosting.messages import MAX_LINE_BYTES, RESPONSE_TIMEOUT_S, describe_timeout
 from gact.advisors.hosting.pinned import PinnedAdvisor
@@ -31,11 +33,11 @@ class Replica:
         self._timeout_s = model.spec.response_timeout_s or RESPONSE_TIMEOUT_S
         self._tracker = StatusTracker(model.spec.kind, Path(mkdtemp()))
         self._process: ExternalAdvisor | None = None
-        self._warm_sizes: set[int] = set()  # of the process's batches of calls
+        self._batch_counts = Counter[int]()  # of this process's batches of calls, by their size
 
     def start_process(self) -> ModelInfo:
         """Raise GactError if the setup fails."""
-        self._tracker.status.state, self._warm_sizes = "ok", set()
+        self._tracker.status.state, self._batch_counts = "ok", Counter()
         self._process = process = ExternalAdvisor(
             self._pinned,
             replace(self._model.context, seed=0),  # the weights must not depend on the first run
@@ -86,23 +88,22 @@ class Replica:
     def _time_batch(
         self, requests: list[Request], padded_size: int, limit_s: float
     ) -> BatchResult | None:
-        """Repeat a slow batch. The first one of a size may compile the model, so it is excused."""
-        result = self._exchange_messages(requests, padded_size, limit_s)
-        is_warm = padded_size in self._warm_sizes
-        if requests[0][0] == ADVISE:
-            self._warm_sizes.add(padded_size)
-        if result is None or result.own_s <= limit_s:
-            return result
-        if (repeated := self._exchange_messages(requests, padded_size, limit_s)) is None:
-            return None
-        own_s = result.own_s if is_warm else repeated.own_s
-        return result._replace(own_s=own_s, is_always_slow=repeated.own_s > limit_s)
+        """Repeat a slow batch. The first ones of each size warm the model up, and do not count."""
+        while True:
+            is_warm = self._batch_counts[padded_size] >= WARM_UP_CALL_COUNT
+            result = self._exchange_messages(requests, padded_size, limit_s)
+            if result is None or result.own_s <= limit_s:
+                return result
+            if is_warm:
+                repeated = self._exchange_messages(requests, padded_size, limit_s)
+                return repeated and result._replace(is_always_slow=repeated.own_s > limit_s)
 
     def _exchange_messages(
         self, requests: list[Request], padded_size: int, limit_s: float
     ) -> BatchResult | None:
         process, stopwatch = self._process, Stopwatch()
         assert process is not None
+        self._batch_counts[padded_size] += requests[0][0] == ADVISE
         process.timer.start_call(limit_s)
         process.send_message(pickle.dumps((padded_size, requests), 5))
         if (line := process.read_line(stopwatch, self._timeout_s)) is None:

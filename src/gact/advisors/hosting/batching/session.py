@@ -22,6 +22,7 @@ from gact.advisors.hosting.batching.connection import (
 )
 from gact.advisors.hosting.batching.messages import Batch, BatchResult, Failure, Model, ModelInfo
 from gact.advisors.hosting.batching.worker import ADVISE, CREATE, RESEED, Reply, Request
+from gact.advisors.hosting.call_timer import WARM_UP_CALL_COUNT
 from gact.advisors.hosting.command import encode_context
 from gact.advisors.hosting.encoding import encode_arrays
 from gact.advisors.hosting.messages import Output
@@ -75,8 +76,8 @@ class BatchSession:
         status.is_sandboxed, status.is_repeatable = spec.sandbox, spec.is_repeatable
 
     def start_call(self, observation: Observation, limit_s: float) -> None:
-        self._limit_s = limit_s if self._call_id >= 0 else inf  # the trial omits the first call too
         self._call_id, self._round = self._call_id + 1, observation.round
+        self._limit_s = limit_s if self._call_id >= WARM_UP_CALL_COUNT else inf
         self._request = ADVISE, encode_arrays(observation, self._call_id), self._state
         if self.samples is not None:
             self.samples.append(self._request)
