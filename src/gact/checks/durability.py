@@ -68,6 +68,11 @@ class DurabilityChecker:
         for index in counts.nonzero()[0].tolist():
             self._copy_counts[headers[index]] += counts.item(index)
         is_pair[1:] |= is_pair[:-1]
+        # Nor does a sync after such a vote that adds no block or vote, as for a finalize vote.
+        empty_sync_rounds = segment.map_entries(LogSync, _get_empty_sync_round).take(indexes)
+        vote_rounds = segment.map_entries(SentVote, attrgetter("round")).take(indexes) * is_pair
+        vote_rounds[events.last_rows] = 0
+        is_pair[1:] |= (vote_rounds[:-1] > 0) & (empty_sync_rounds[1:] == vote_rounds[:-1])
         irregular_rows = rows[~is_pair]
         pair_headers = headers.take(pair_indexes).tolist()
         ends = pair_rows.searchsorted(segment.row_ends).tolist()
@@ -239,6 +244,10 @@ def _get_sole_header(sync: LogSync) -> BlockHeader | None:
     """Return the sync's only payload, if the sync also covers a vote in that payload's round."""
     is_sole = len(sync.payloads) == 1 and sync.payloads[0].round <= sync.voted_round
     return sync.payloads[0] if is_sole else None
+
+
+def _get_empty_sync_round(sync: LogSync) -> int:
+    return 0 if sync.payloads else sync.voted_round
 
 
 def _hash_sole_header(sync: LogSync) -> int:
