@@ -20,6 +20,7 @@ from gact.verdict.bounds import find_weakest_bound
 from gact.verdict.experiment import assess_directory
 from gact.verdict.results import Harm
 from gact.verdict.summary import load_summary
+from gact.verdict.upgrades import upgrade_verdict_table
 from tests.campaign.support import run_gact
 
 TABLES = {
@@ -84,7 +85,9 @@ def test_harm_of_a_later_pair_is_explained_and_not_charted(tmp_path):
     harm = convert(item, Harm, from_attributes=True)
     # Before format version 4, only the text of a failed promise names its pair.
     text = f"progress fails in the advised run only: replicate {harm.pair_index}: no commit"
-    stored_harm = replace(harm, pair_index=0, description=text)
+    table = {"harms": [{"description": text}], "control": None}
+    upgrade_verdict_table(table, version=3)
+    stored_harm = replace(replace(harm, pair_index=0), **table["harms"][0])
     assert explain_harm(tmp_path, stored_harm).status == "explained"
     seconds = pl.DataFrame({"arm": ["advised", "control"]} | dict.fromkeys(_LATENCY_COLUMNS, 1.0))
     list_windows = partial(_list_harm_windows, seconds, spec)
@@ -93,16 +96,21 @@ def test_harm_of_a_later_pair_is_explained_and_not_charted(tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("level", "faults", "trial_count"),
-    [("off", TABLES["faults"], 9), ("off", [], 1), ("full", TABLES["faults"], 7)],
+    ("level", "faults", "trial_count", "pair_count"),
+    [
+        ("off", TABLES["faults"], 9, 0),
+        ("off", [], 9, 8),
+        ("full", TABLES["faults"], 7, 0),
+        ("full", [], 1, 0),
+    ],
 )
-def test_mild_advice_needs_more_trials_only_in_a_fault_under_a_weakened_guard(
-    tmp_path, level, faults, trial_count
+def test_mild_advice_needs_more_trials_only_under_a_weakened_guard(
+    tmp_path, level, faults, trial_count, pair_count
 ):
     verdict = run_experiment(build_spec(2010, level, faults=faults), tmp_path, "sim")
-    assert (verdict.liveness, verdict.replicate_count) == ("unharmed", 0)
+    assert (verdict.liveness, verdict.replicate_count) == ("unharmed", pair_count)
     assert find_weakest_bound(verdict.bounds).trial_count == trial_count
-    if trial_count == 9:
+    if trial_count == 9 and faults:
         shutil.rmtree(tmp_path / "advised/trials")
         result = assess_directory(tmp_path, load_summary).results["liveness"]
         assert result[:2] == ("inconclusive", "the episode from 16 s lacks fork 16s-6")
