@@ -1,11 +1,14 @@
 import pytest
 from msgspec.structs import replace
 
-from gact.evidence.forks import ForkId, list_trial_directories
+from gact.evidence.forks import ForkId, get_fork_record, list_trial_directories
+from gact.evidence.manifest import read_manifest
 from gact.experiment.runner import run_experiment
 from gact.experiment.trials import add_trials
+from gact.explain.forks import rebuild_fork_pair
 from gact.faults.episodes import list_episodes
 from gact.runtime.sim.experiment import run_sim
+from gact.runtime.sim.replay import replay_sim
 from gact.spec.experiment import build_control_spec
 from gact.spec.loading import load_experiment
 from gact.verdict.assessment import assess_arms
@@ -158,6 +161,9 @@ def test_undelayed_forks_of_equal_advice_tie_although_the_runs_differ_in_their_v
     expected_ms = pytest.approx(list_failovers_ms(advised), abs=60)
     assert list_failovers_ms(control) == expected_ms != list_failovers_ms(unaligned)
     assert [x.fork_id for x in control if x.fork_id] == fork_ids
+    assert replay_sim(paths[1]).difference is None
+    rebuilt = rebuild_fork_pair(tmp_path, fork_ids[0], tmp_path / "rebuilt")
+    assert get_fork_record(read_manifest(rebuilt / "control")).id == partner_ids[0] != fork_ids[0]
 
 
 def test_advice_that_only_the_delayed_faults_meet_is_no_confirmed_harm(tmp_path):
