@@ -83,3 +83,9 @@ Among twelve or more forks, an unscreened loss selects its statistic if it is tw
 
 A failed `envelope` or `fallback` belonged to no dimension. The exit status and the headline showed it, but `verdict.json` and `results.parquet` had three `unharmed`. Both
 now count toward liveness, as `budget` does; safety stays the promise that all answers are right. A failed `trace` means that advice may have acted unchecked, so no dimension is `unharmed`.
+
+## A stall that moves
+
+Random leaders with 1.01 times the timeout, without a guard, were `harmed` in one seed under 20 s of jitter. In 200 plain pairs, the longest gap had 39 losses to 39 gains over the
+whole run, 15 to 29 in the episode of the start, and 16 to 4 in that of the end. The end's surplus is real, but the advice is neutral over the run. This was not changed:
+if one episode's gains could offset another's losses, advice that helps at each start and stalls each end would be `unharmed`.
