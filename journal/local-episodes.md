@@ -21,6 +21,7 @@ An episode can now start at any second. Its forks only *screen*: a loss in one i
 - **A stall that is materially above every control of its statistic.** It gets three forks in which a faulty node leads at its time, before any pair. If the other
   trials would clear it, and none of them drew that time anew, it also gets 20 unconstrained ones. Noise rarely qualifies, because a control soon stalls as long.
 - **Unusual advice beside a faulty node:** a timeout that is materially longer or shorter than both the run's median and the baseline, or a quarter of their batch limit.
+  The commonest node's value gave two of five learned runs such forks, by noise. The mean over the nodes gives none of them any.
 
 | Option | Why not |
 |---|---|
@@ -50,6 +51,15 @@ after two pairs would miss 42% of the harms that need a quarter of the positions
 | Suspending the advisor, and repeating its hints | Every learned advisor would run without feedback for up to 6 s, and lose its advised mode. |
 | A delay that is centered on the scheduled time | It meets more timed advice, and invents a harm on both sides. |
 | Only undelayed forks for external advisors | No advisors would share a control's forks, and each harm would need pairs. |
+
+## Experiments without a disturbance
+
+They have no episode, so a weakened guard screened only their first pair. In an independent test at 31 nodes, a pattern of short timeouts stalled 7 of 30 plain pairs, and was
+`unharmed` in 6 of 9 seeds. A weakened guard or a slow pattern now screens nine simulated pairs there too.
+
+## Cost
+
+In two learned experiments of `leader-failures` at 150 nodes, 20 of 639 pairs of forks were undelayed, and none was local. No larger sample was measured.
 
 ## What remains
 

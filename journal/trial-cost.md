@@ -63,6 +63,21 @@ Eight trials from a checkpoint, three alternating runs, before and after these c
 | Ending when the statistics are settled | They are maximums over a window, so none is settled before its end. The drain takes about 1 s. |
 | Fewer checks or files | Together they are under a tenth, and `gact check` reads them. |
 
+## Trials of the learned night
+
+A fifth of that night, at 692fc0cb, spent 46,400 CPU-s on about 15,500 forks. At 150 nodes one took 0.7 to 3.4 CPU-s, for 16 to 35 simulated seconds. Two profiles were
+flat: no function had more than 7%, and restoring took 0.7 s for a whole job. The cost is therefore the number of forks, which the [rule](sequential-trials.md) sets.
+
+| Change | Gain by itself |
+|---|---|
+| No forks with new seeds for a repeatable `BatchAdvisor` whose first state is equal for all of them | 16 advised forks of most experiments: about 7% of that night's forks, by count |
+| A fork's manifest without indentation | About 12 of a fork's 165 kB at 150 nodes |
+| Not adopted: higher `malloc` thresholds | None: 87,000 page faults in a fork with and without |
+| Not adopted: `glibc.malloc.hugetlb=1` | 30 to 60% fewer page faults, but 0 and 7% of the CPU time, in one run of two episodes |
+
+An advised fork keeps 157 kB at 150 nodes and 576 kB at 700, and an advised run 8.6 and 39 MB. Both follow the simulated rounds, because each node's hint is traced. The
+fifth had 8.7 GB with 63 of its 80 verdicts, so the whole night does not fit into 40 GB.
+
 ## Disk
 
 A checkpoint of the learned night at 700 nodes has 223 MB, mostly two snapshots and the blocks between them. Their values come from one pool.
