@@ -51,7 +51,7 @@ def test_distant_node_reaches_the_tip_and_stays_there(name, tmp_path):
     assert compute_max_lag_s(times_s, [3], 70, 88) < 1.5
 
 
-@pytest.mark.parametrize("seed", [1, 5, 7])
+@pytest.mark.parametrize("seed", [1, 5, 7, 16])
 def test_parity_and_repairs_starve_no_node_on_a_declared_slow_link(seed, tmp_path):
     times_s = record_commit_times(load_case("slow-quarter", seed=seed), tmp_path)
     assert compute_max_lag_s(times_s, range(31), 0, 150) < 30

@@ -75,6 +75,8 @@ class StripePlanner:
         sent_count = min(sent_count, self.layout.stripe_count - 1)
         data_count = expected_counts[sent_count]
         min_count = -(-sent_count // max_expansion)
+        if max_expansion < MAX_EXPANSION and sent_count < 2 * MIN_STRIPE_COUNT:
+            min_count = max(min_count, sent_count - 1)  # a second piece would add up to a half
         return StripePlan(
             min(max(data_count, min_count), sent_count), sent_count, self.layout.is_packed
         )
