@@ -68,3 +68,5 @@ What failed:
 
 A leader with invalid signatures answers probes, so a third of the views still fail. A round costs about 0.55 s and 65 ms per MB, so such
 a cluster carries the load only with blocks of 20 MB. Its backlog grows for as long as that fault lasts.
+
+[A packed layout](packed-layout.md) has since replaced the count of paths.

@@ -60,6 +60,20 @@ in 180 s, without advice.
 With f nodes out, the slow nodes do sign, and need the parity. Equal links are never limited. The chosen rule passed `progress` in 12 of 12 seeds. In seed 1 it is still
 worse than before this entry, with a mean latency of 9.0 s against 3.5.
 
+A review over 24 seeds found no failed promise, and the cause of the long lags. With four or five stripes, the limit of twofold parity still fills a slow link.
+Its queue reaches 10 s and drops pieces, and the node then needs a snapshot through what little is spare. The table has the eight worst seeds of those 24.
+
+| Rules | Longest lag, s |
+|---|---|
+| As above | 80, 13, 11, 9, 10, 10, 13, 5 |
+| With [the packed layout's rules](packed-layout.md) | 3, 30, 7, 5, 54, 15, 2, 45 |
+| And slow nodes ask for no whole copies; or for nothing | Up to 51; up to 70 |
+| **Instead, one piece of parity among fewer than eight while the limit applies** | 9, 11, 11, 5, 10, 10, 7, 5 |
+
+Sixteen fresh seeds then lagged by at most 6 s. The price is a mean latency of 5.7 s instead of 4.7, for all these changes together, if 15% of the nodes also withhold payloads.
+Merging zones that have few fast nodes, and using no stripe that has a slow relay, gained nothing. Applying the limit whether or not the slow nodes sign doubled
+the latency beside f withholding relays. The slowest link may be that of one node, whose absence then limits every leader's parity.
+
 ## What failed
 
 | Attempt | Result |
