@@ -1,7 +1,8 @@
 """Measures how often the verdict and a pooled finding are wrong, and what their trials cost.
 
 Each scenario of verdict/false-alarms.toml runs with two placebos, and each one of
-verdict/missed-harms.toml with its own advice. Every experiment is a real one, with a new seed.
+verdict/missed-harms.toml and verdict/planted.toml with its own advice. Every experiment is a real
+one, with a new seed. With `--plain` it is a single pair, so `inconclusive` counts material losses.
 """
 
 import resource
@@ -31,9 +32,10 @@ STATUSES = ("harmed", "baseline_defect", "inconclusive", "unharmed")
 class Suite(StrEnum):
     FALSE_ALARMS = "false-alarms"
     MISSED_HARMS = "missed-harms"
+    PLANTED = "planted"
 
 
-def load_scenarios(suite, patterns, seeds, node_count):
+def load_scenarios(suite, patterns, seeds, common_overrides):
     tables = read_table(SCENARIO_DIRECTORY / f"{suite}.toml")
     defaults = tables.pop("defaults")
     for seed in seeds:
@@ -44,13 +46,12 @@ def load_scenarios(suite, patterns, seeds, node_count):
             base = read_table(SCENARIO_DIRECTORY / file) if file else {}
             # Each scenario gets leader orders of its own.
             identity = {"name": name, "seed": 100 * seed + index}
-            size = {"cluster": {"node_count": node_count}} if node_count else {}
             table = {}
-            for layer in (defaults, base, overrides, identity, size):
+            for layer in (defaults, base, overrides, identity, common_overrides):
                 layer = {key: value for key, value in layer.items() if key != "file"}
                 table = apply_overrides(table, layer, name)
-            if suite == Suite.MISSED_HARMS:
-                yield build_experiment(table, name)
+            if suite != Suite.FALSE_ALARMS:
+                yield build_experiment(table, name, SCENARIO_DIRECTORY)
             for label, phase in PLACEBOS.items() if suite == Suite.FALSE_ALARMS else ():
                 advisor = {"kind": "scripted", "phases": [phase]}
                 changes = {"name": f"{name}, {label}", "advisor": advisor, "guard": {}}
@@ -82,11 +83,12 @@ def main(
     seeds: int = 1,
     scenarios: str = "*",
     node_count: int = 0,
+    plain: bool = False,
     workers: int = 4,
 ):
-    specs = list(
-        load_scenarios(suite, scenarios, range(first_seed, first_seed + seeds), node_count)
-    )
+    overrides = {"cluster": {"node_count": node_count}} if node_count else {}
+    overrides |= {"verdict": {"max_replicate_count": 0}} if plain else {}
+    specs = list(load_scenarios(suite, scenarios, range(first_seed, first_seed + seeds), overrides))
     rows, experiments = defaultdict(Counter), defaultdict(list)
     with ProcessPoolExecutor(workers, get_context("spawn")) as executor:
         results = executor.map(measure_experiment, specs)
