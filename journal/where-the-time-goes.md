@@ -156,3 +156,8 @@ interpreted round, and the noise of two WAN scenarios, which have 53% of the for
 The run showed two bugs, which were fixed afterwards without a new night. The checker of `session-absent` took a snapshot's anchor for a block, and failed `envelope` in seven experiments
 after nodes had caught up; that these seven have that cause is inferred from their message and time. And pooling the findings raised an exception for a span's difference without trials, so
 the time omits the report and the explanations. The verdict's rule has become [stricter](sequential-trials.md#when-to-stop) since, which adds forks.
+
+## The whole night of 0.4.0
+
+**The question:** what are the release's time, verdicts and report at full size? The last night crashed before its report, and the rule has changed since. The development machine runs the audit and
+the tests, so four borrowed hosts of 8 cores run it through Ray. One of them is also the runner.
