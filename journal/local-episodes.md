@@ -61,6 +61,15 @@ They have no episode, so a weakened guard screened only their first pair. In an 
 
 In two learned experiments of `leader-failures` at 150 nodes, 20 of 639 pairs of forks were undelayed, and none was local. No larger sample was measured.
 
+A steady harm beside periodic bursts is the worst case seen. Each burst's loss can get a local episode, and their forks precede the pairs that would confirm it.
+`node-periodic-selective-leaders` had 20 forks in each of 23 groups, 17 of them local or interior, before a pair confirmed anything. It was not timed at 692fc0cb.
+
+## Other seeds
+
+At e46c3b79 or shortly before, the first three cases were `harmed` in four further runs, and a Python advisor with the first case's advice in one. So were two seeds of a Python
+advisor whose timeout of 3.9 s ends 0.4 s after three nodes crash, which loses in 3 of 12 plain pairs. A Python advisor with a timeout of 1.3 s for the first 25 s, on `wan` with
+two crashes, was `unharmed` in seven of eight seeds and `inconclusive` in one.
+
 ## What remains
 
 No finite test finds every harm that no trial has met. Timed leader or peer advice gets no forks of its own, and neither does timed advice while no node is faulty. The
