@@ -24,3 +24,19 @@ repeated. The slowest link had room for nine times the load, and no node fetched
 - Fast peers do not beat slow ones. I had expected them to shorten catch-up, but its mean time was 0.86 to 1.02 times the control's, and 0.80 to 0.96 with slow peers. Four seeds do not separate those.
 
 The study's first run also found [starving nodes](piece-repair.md#slow-links-starved).
+
+## At e46c3b79
+
+The same command, after the changes to striped payloads. No promise failed.
+
+| The slow quarter | Advice | Mean latency, reputation | Round-robin |
+|---|---|---|---|
+| Processors | Fast leaders | 0.83; 0.81 to 0.87 | 0.83; 0.81 to 0.86 |
+| | Slow leaders | 1.03; 1.01 to 1.06 | 1.03; 1.00 to 1.09 |
+| 100 Mbit/s | Fast leaders | 1.13; 0.89 to 1.35 | 1.24; 0.82 to 3.00 |
+| | Slow leaders | 1.02; 0.94 to 1.12 | 1.29; 1.02 to 2.42 |
+| 150 Mbit/s, with restarts | Fast peers | 1.04; 0.95 to 1.08 | 0.93; 0.85 to 1.01 |
+| | Slow peers | 1.01; 0.98 to 1.05 | 0.97; 0.86 to 1.03 |
+
+The cost of slow leaders on a WAN did not recur. With seeds 1 and 2, the controls at 100 Mbit/s have 6 to 13 view changes without any
+fault, and the large ratios are from those seeds. Without further trials, they are neither confirmed nor cleared.
