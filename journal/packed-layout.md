@@ -79,3 +79,27 @@ The p99 of `region-outages` is its partition of 30 s without a quorum.
 - **Catch-up from the node's own region.** A prototype gave the region the preference that a shared host has. A restarted node's lag fell from 3 to 1 s under
   CUBIC. With the learned load it fell from 3 to 5 s to either 1 or 4 s, probably because only the signers of the last QC qualify. That would make it
   depend on the leader's region, and so on advice.
+
+## Whole runs
+
+These are at 1bca7e6d, with seed 51 and no advice. Each acknowledged every command and kept every promise. The CPU time includes the checks, on a busy host.
+
+| Scenario of the learned night | p99 at 150 nodes, s | At 1,000 | CPU-s at 150 | At 1,000 |
+|---|---|---|---|---|
+| `steady` | 2.2 | 2.2 | 44 | 101 |
+| `bursts` | 3.2 | 2.9 | 48 | 110 |
+| `leader-failures` | 2.5 | 2.5 | 47 | 108 |
+| `fifth-crashed` | 7.9 | 3.3 | 56 | 123 |
+| `silent-nodes` | 7.4 | 7.4 | 53 | 112 |
+| `withheld-data` | 9.5 | 7.2 | 60 | 120 |
+| `byzantine-leaders` | 6.2 | 6.1 | 48 | 102 |
+| `disk-failures` | 17 | 19 | 48 | 122 |
+| `forged-messages` | 36 | 61 | 78 | 201 |
+| `region-outages` | 26 | 29 | 47 | 151 |
+
+**With f withholding relays and 1 KB commands at 1,000 nodes, the p99 was 4.8, 10.4 and 3.4 s** for seeds 31 to 33, against a target of 5. In seed 32, the
+leaders of two regions needed a further attempt in most rounds. The likely cause is that over a third of their roots are faulty, and the roots are always the same group.
+Its first 150 s were as slow before these changes. Letting the estimate of the loss reach 70% instead of 56% made it slower. Choosing another group of roots was not tried.
+
+Four advised peers did not change the mean time of 20 catch-ups: 3.33 s against 3.34. They moved single ones by up to 1.8 s either way, within a range of 1.5 to 6 s.
+Every fork of an episode restarts the same node, so a verdict can confirm such a difference.
