@@ -25,6 +25,9 @@ def test_mechanism_names_byzantine_nominees_that_held_commands(tmp_path):
     assert "The nominee was Byzantine, with behavior = 'censor'" in text
     assert "The leaders held them" in text
     assert "held" not in " ".join(build_mechanism(spec, control, control).description)
+    earlier = {"behavior": "slow-leader", "nodes": "0-9", "window_s": [0, 5]}
+    spec = build_experiment(HELD_COMMANDS | {"byzantine": [*HELD_COMMANDS["byzantine"], earlier]})
+    assert " ".join(build_mechanism(spec, advised, control).description) == text
 
 
 def test_leader_that_crashes_during_its_view_is_faulty(tmp_path):

@@ -128,9 +128,11 @@ def _describe_progress(activity: Activity) -> str:
 
 def _describe_advised_leaders(spec: ExperimentSpec, activity: Activity) -> Iterator[str]:
     leaders = [view.leader for view in activity.views if view.was_advised]
+    first_s, last_s = activity.window_s
     for drawn in spec.draw_schedule().byzantine:
         entry, nodes = drawn.spec, set(drawn.nodes)
-        if count := sum(leader in nodes for leader in leaders):
+        is_active = any(window[0] <= last_s and first_s <= window[1] for window in drawn.windows_s)
+        if is_active and (count := sum(leader in nodes for leader in leaders)):
             yield (
                 f"The nominee was Byzantine, with behavior = {entry.behavior!r}, in {count} of the "
                 f"{len(leaders)} views with an advised leader."
