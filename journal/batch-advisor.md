@@ -68,6 +68,21 @@ At 1,000 nodes the 1M model's call took 1.8 ms in the worker, of which the forwa
 `tolist` of the 1,000 by 4 matrix of peers. Encoding it from its flat values brought the call to 0.9 ms. The run's own encoding of
 the observation takes 0.4 to 0.6 ms; two rewrites of it gained nothing measurable.
 
+## Again at 1b630d66
+
+All on a host with a load of 40 to 80, and one run each.
+
+| Measure | Result |
+|---|---|
+| `shared_model.py --workers 5 --duration 240 --first-seed 9401` | 3.8 ms a call in batches of 16, with 2 replicas of 231 MB; 1.8 ms in batches of 32, with one of 233 MB |
+| The same with 2 runs of 120 s, at sizes 16, 4 and 1 | 17.6, 14.0 and 10.0 ms a call |
+| A session of 1,000 nodes on a running 50M replica | 0.02 to 0.03 s; the first waits 2.1 s |
+| 32 runs of the online learner with a measured latency, from seed 9301 | Equal digests with 1 and 32 workers, with two killed replicas, with a stopped one, and with a killed server |
+
+Padding pays only while several runs share a host. A run's calls are sequential, so a lone one waits for a whole padded batch each round:
+in a fifth of the learned night, the 50M model's replicates took 400 to 500 s for 50 to 70 s of their own CPU time. More replicas on idle cores
+would remove only the wait for other runs' batches, and were not tried.
+
 ## Forks of an ordinary Python advisor
 
 Feeding the earlier observations to a new process was the first plan, and works for commands too. With 30 forks per run it would

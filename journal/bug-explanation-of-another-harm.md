@@ -17,3 +17,6 @@ hints prolong, and it still accepts a long set whose effect is a later stall.
 **Measured.** With timeouts of 1 ms from 15 s on, the set started at 29 s, and now starts at 14 s.
 
 **Tests.** `test_mechanism_covers_the_harm_that_follows_the_hints`, `test_later_hints_that_start_another_stall_are_not_the_cause`
+
+**Later.** The mechanism named every Byzantine entry that contained a nominee, even one whose window began 500 s after the harm. It now names
+only those with a window in the explained period.

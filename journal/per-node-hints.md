@@ -59,6 +59,19 @@ before it, and fewer than 20 after it.
 In each of the night's ten scenarios, at 64 nodes for 400 s, with late and partly invalid advice, arrays gave each node
 the same decisions and commits as ordinary hints.
 
+### Again at 1b630d66
+
+With the seeds 9105 and 9106, a load of about 70, and the same method:
+
+| Per node | Target | Median of 3 | Range |
+|---|---|---|---|
+| Timeouts as an array | 1.5 | 1.14 | 1.06 to 1.16 |
+| Timeouts as lines | 2 | 1.54 | 1.42 to 1.76 |
+| With batch limits and six peers, as arrays | 2.5 | 1.30 | 1.25 to 1.41 |
+| The same as lines | 2.5 | 2.07 | 2.03 to 2.50 |
+| 4% of the hints rejected | | 2.11 | 1.96 to 2.45 |
+| 18% rejected | | 3.31 | 3.29 to 3.76 |
+
 ## What remains
 
 With 18% rejected, Python runs 43 evaluations a round, and the trace has 34 distinct outcomes a round: the combinations

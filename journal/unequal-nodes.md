@@ -33,6 +33,16 @@ Striped payloads keep those rounds short. CPU seconds of three alternating runs,
 | BBR | 10.2, 9.9, 10.4 | 8.2, 8.1, 8.4 | 0.80 |
 | CUBIC | 9.5, 11.4, 10.9 | 12.2, 13.5, 13.1 | 1.21 |
 
+At 1b630d66, with all checks and the seeds 9107 to 9109, the ratios of alternating runs were:
+
+| Algorithm | Without an advisor | With `good` |
+|---|---|---|
+| BBR | 0.80, 1.02, 0.77 | 0.76, 1.06, 1.00 |
+| CUBIC | 1.07, 1.07, 0.96 | 1.06, 0.94, 1.14 |
+
+On the learned night's unequal nodes without faults, its three good models were in force 99% of the time, in seven runs of 30 minutes
+on 150 to 1,000 nodes (seeds 9111 to 9117; the 50M model without padding).
+
 An experiment whose rounds stay slow still pays for the divergence. Keeping the guard's samples in local integers would
 remove it.
 
