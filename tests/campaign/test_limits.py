@@ -22,8 +22,11 @@ def test_raised_limit_gives_the_results_of_a_campaign_that_always_had_it(tmp_pat
     manifests = {x: y for x, y in read_files(tmp_path).items() if x.name == "manifest.json"}
     extended, whole = run_campaign(6), run_campaign(6, "whole")
     assert extended.verdict.liveness == "harmed" and extended.directory == first.directory
-    for field in ("harms", "differences", "bounds", "thresholds", "trial_digests"):
+    for field in ("harms", "differences", "bounds", "thresholds", "fork_pair_count"):
         assert getattr(extended.verdict, field) == getattr(whole.verdict, field)
+    # The forks that only the lower limit needed remain evidence.
+    expected_digests = first.verdict.trial_digests | whole.verdict.trial_digests
+    assert extended.verdict.trial_digests == expected_digests
     assert manifests.items() <= read_files(tmp_path).items()
     assert recheck_experiment(extended.directory).verdict == extended.verdict
     assert run_campaign(6) == extended

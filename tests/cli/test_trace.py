@@ -11,6 +11,8 @@ from typer.testing import CliRunner
 
 from gact.cli.main import app
 from gact.errors import InputError
+from gact.evidence.manifest import read_manifest
+from gact.experiment.trials import complete_trials
 from gact.verdict.experiment import read_verdict
 from tests.compatibility.test_hints import ARCHIVE
 from tests.trace.builders import read_records, simulate_experiment, update_manifest, write_records
@@ -26,6 +28,7 @@ def directory(tmp_path_factory):
         faults=[{"kind": "crash", "nodes": "1", "window_s": [11, 13]}],
     )
     run = directory / "advised"
+    assert complete_trials(directory, read_manifest(run).spec) is None
     update_manifest(run, trace=write_records(run, read_records(run), 4, window_us=3_000_000))
     return directory
 
