@@ -77,6 +77,8 @@ leave the view to the dead node at no charge.
 With seeds 831 to 833, the mean latency with f of 1,000 crashed is 1.74, 1.39 and 1.38 s, and the gain in Carousel's set-up is 6.9, 7.1 and 5.6 times. Seed 831 has six dead leaders in a row
 at the crash. Four cost a timeout each: nobody probes them before the first TC, one has a reserved view, and after M without a commit only a silence of M counts. The last two waits carry the proofs above.
 Seeds 941 to 946 have 1.33, 1.36, 1.39, 1.28, 1.37 and 1.37 s, with at most one view change (692fc0cb).
+Seeds 981 to 983 have 1.33, 1.32 and 1.49 s at e46c3b79, against a target of 1.4 s. There, Carousel's set-up without congestion control gains 4.0, 4.9 and 8.6 times, against a target of 5.
+Under CUBIC, its load exceeds the capacity with either schedule.
 
 ## Figures
 

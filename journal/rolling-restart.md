@@ -125,3 +125,29 @@ The first block after a TC took 0.5 to 1.3 s on cold connections, so we expected
 
 Two empty rounds do not fit into 0.3 s either. The second blocked view would have to end at once, on the evidence that the missing nodes were silent throughout the first. That
 needs a new proof that f false notices end no correct leader's view, and was not built.
+
+## The release candidate
+
+Seeds 981 to 983 at e46c3b79. The first two rows miss their targets.
+
+| Case | Result, s | Target, s |
+|---|---|---|
+| 150 nodes, ten passes | 20.1, 18.9, 20.4 | 15 |
+| 1,000 nodes, one pass | 10.4, 9.2, 11.1 | 10 |
+| Four nodes | 3.6, 3.9, 3.9 | 5 |
+| The first commit after a restart of all 1,000 | 1.9, 2.3, 2.2 | 2.5 |
+
+We suspected a regression, but the earlier sets of three seeds had been lucky. Over seeds 981 to 992, the first row is 11.5 to 20.4 s with a mean of 16.4 s, and three seeds meet the
+target. At 692fc0cb those seeds have 12.1 to 26.8 s, with a mean of 18.3 s.
+
+Live nodes on one busy host, against the simulator, at 20,000 commands/s with `good`. A cell has seeds 951 and 952.
+
+| Case | Runtime | Longest gap, s | Mean latency, s | View changes |
+|---|---|---|---|---|
+| 15 nodes, three passes in groups of three (fa6ef306) | Simulated | 3.7, 3.7 | 1.96, 1.70 | 26, 24 |
+| | Live | 7.0, 3.7 | 2.32, 1.43 | 20, 20 |
+| The leader of 31 nodes is killed (e46c3b79) | Simulated | 2.5, 1.4 | 0.83, 0.70 | 2, 1 |
+| | Live | 2.5, 1.6 | 0.91, 0.79 | 2, 1 |
+
+Every command of these runs was acknowledged. Ten further runs of the second case, with 31, 64 and 150 nodes, were invalid because other jobs saturated the host. They broke no
+promise, but those with 150 nodes committed almost nothing.

@@ -120,3 +120,14 @@ The last change costs throughput in the first of those overloaded schedules: 42%
 - The model `stale-leader` does not expose a skipped lock check under Simplex in two phases. Voters have committed the block
   that the stale twin displaces, and no longer hold its parent. A simulated run with three faulty leaders in a row does.
 - Phases of whole round intervals never separate a QC from its finalize votes. The model `cut-rounds` does.
+
+## The whole scenarios
+
+**Cost.** `night/steady.toml` with `good` and its checks, for 30 minutes at e46c3b79. Both protocols ran at the same time on a busy host. The cells are CPU seconds for seeds 961 to 963.
+
+| Nodes | Jolteon | Simplex | Ratio |
+|---|---|---|---|
+| 150 | 25.3, 22.1, 24.6 | 32.5, 28.6, 31.5 | 1.28, 1.29, 1.28 |
+| 1,000 | 44.4, 40.2, 39.7 | 55.1, 60.2, 57.9 | 1.24, 1.50, 1.46 |
+
+One run at 692fc0cb had 1.54 at 1,000 nodes. The durability checker then looped over the sync of each finalize vote, which took 5% of a run, and now takes 0.5%. The rest of the profile is flat.
