@@ -13,10 +13,10 @@ from gact.replication.messages.blocks import Proposal
 from gact.replication.messages.payloads import PayloadQuery, PayloadResponse, Piece, PieceQuery
 from gact.replication.messages.rounds import Vote
 from gact.replication.messages.sync import SyncQuery, SyncResponse
-from gact.replication.payloads import coders
+from gact.replication.payloads import coders, piece_receiver
 from gact.replication.payloads.piece_sender import PIECE_ORIGINS, build_transmissions
 from gact.replication.payloads.relay_tree import RelayTree
-from gact.replication.payloads.stripe_layout import StripeLayout
+from gact.replication.payloads.stripe_layout import OPEN_ROUND_COUNT, StripeLayout
 from gact.replication.payloads.stripe_plans import MAX_EXPANSION, StripePlan, StripePlanner
 from gact.replication.quorum.statements import build_piece_statement
 from gact.spec.experiment import build_cluster_config
@@ -62,6 +62,13 @@ def withhold_payloads(network, nodes):
     network.drop_messages(lambda sender, _, message: sender in nodes and isinstance(message, types))
 
 
+def sign_piece(network, piece, index):
+    digest = network.shared.piece_coder.hash_data(piece.data, index)
+    statement = build_piece_statement(network.config.cluster_id, piece, digest)
+    signer = network.scheme.get_signer(piece.header.proposer)
+    return replace(piece, signature=signer.sign(statement))
+
+
 class Follower:
     """A node that has the header of round 2, and gets only the pieces that a test delivers."""
 
@@ -77,11 +84,6 @@ class Follower:
         environment, shared = self.network.nodes[self.leader].environment, self.network.shared
         arguments = proposal or self.proposal, StripePlan(*plan), 0, self.roots
         return [effect.message for effect in build_transmissions(shared, environment, *arguments)]
-
-    def sign_piece(self, piece, index):
-        digest = self.network.shared.piece_coder.hash_data(piece.data, index)
-        statement = build_piece_statement(self.network.config.cluster_id, piece, digest)
-        return replace(piece, signature=self.network.scheme.get_signer(self.leader).sign(statement))
 
     def deliver_pieces(self, pieces):
         """Return the proposals that the node stores. `pieces` are by index."""
@@ -185,7 +187,7 @@ def test_repeated_piece_and_piece_of_another_stripe_do_not_count():
 def test_signed_piece_with_illegal_fields_is_not_relayed(changes):
     follower = Follower()
     network, piece = follower.network, follower.encode_pieces()[0]
-    illegal = follower.sign_piece(replace(piece, **changes), 0)
+    illegal = sign_piece(network, replace(piece, **changes), 0)
     assert network.deliver(follower.leader, follower.roots[0], illegal) == []
     assert network.deliver(follower.leader, follower.roots[0], piece) != []
 
@@ -202,6 +204,28 @@ def test_second_encoding_of_a_round_is_ignored():
     first, second = follower.encode_pieces(), follower.encode_pieces(plan=(2, 6))
     assert not follower.deliver_pieces({0: first[0], 1: second[1], 2: second[2]})
     assert follower.deliver_pieces({1: first[1], 2: first[2]}) == [follower.proposal]
+
+
+def test_piece_whose_key_equals_that_of_an_earlier_round_opens_its_own_collection():
+    """Faulty leaders find two such headers with a few thousand signatures."""
+    network, last_round = ScriptedNetwork(7), 2 + OPEN_ROUND_COUNT
+    network.run_to_round(last_round - 1)
+    network.run_until(lambda: network.list_sent(Proposal)[-1].header.round == last_round)
+    headers = {item.header.round: item.header for item in network.list_sent(Proposal)}
+
+    def build_pieces(header):
+        for count in range(1 << 13):
+            variant = network.sign_header(replace(header, command_count=count))
+            piece = Piece(variant, 2, 6, 0, b"x", b"")
+            yield piece_receiver._compute_key(piece), piece
+
+    earlier, later = (dict(build_pieces(headers[number])) for number in (2, last_round))
+    key, layout = min(earlier.keys() & later.keys()), get_layout(network)
+    node, *relays = sorted(set(range(7)) - {headers[2].proposer, headers[last_round].proposer})
+    for relay, piece in zip(relays, (earlier[key], later[key]), strict=False):
+        index = layout.get_index(layout.stripes[relay], piece.header.proposer)
+        network.deliver(relay, node, sign_piece(network, piece, index))
+    assert network.nodes[node].environment.load_slot(coders._PIECES) == {last_round: {index: b"x"}}
 
 
 def count_collected_pieces(network, node):

@@ -50,7 +50,11 @@ def collect_piece(replica: Replica, piece: Piece) -> Proposal | None:
     relay = select_value(is_root, node, environment.sender)
     bit, key = look_up(layout.stripe_bits, relay), _compute_key(piece)
     sent_bits = _compute_sent_bits(layout, piece)
-    is_first = bool(environment[collection.key] != key)
+    # A faulty leader can find headers of different rounds with equal keys.
+    is_first = bool(
+        flag_different(environment[collection.key], key)
+        + flag_different(environment[collection.round], header.round)
+    )
     held_bits = 0 if is_first else environment[collection.held_bits]
     if bit & sent_bits <= bit & held_bits:
         return None
