@@ -18,3 +18,6 @@ all of its imports, and every worker rewrote all tests' assertions.
 | Unset the variable for the tests | Not tried: a cache misses a rewrite of a module within one second and at the same size. A sandboxed advisor still could not write. |
 | Let pip compile | It uses one core, and skips the editable sources. |
 | `compileall` after the installation, and one collection beside the linters | Chosen. It costs 28 CPU-s, on all cores. |
+
+At e46c3b79, on a loaded host, the two live phases took 207 and 67 s. They had taken about 300 and 150 s on an idle one. The first
+phase of that run lacked cores for ten of its 15 minutes, so it measures nothing.
