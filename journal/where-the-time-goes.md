@@ -161,3 +161,19 @@ the time omits the report and the explanations. The verdict's rule has become [s
 
 **The question:** what are the release's time, verdicts and report at full size? The last night crashed before its report, and the rule has changed since. The development machine runs the audit and
 the tests, so four borrowed hosts of 8 cores run it through Ray. One of them is also the runner.
+
+## A third of the short night against 3562ee88
+
+28 experiments ran alternately on one idle 32-core machine: the 150-node case of seven scenarios, with the new seeds 874000 to 874014, no stored controls and no explanations.
+Checks, trials, two sampled replays and the report are included.
+
+| Commit | CPU-s of the three runs | Wall time, s | Results, MB | `harmed` and `inconclusive` in liveness |
+|---|---|---|---|---|
+| 3562ee88 | 2,708; 2,617; 2,521 | 121; 108; 105 | 244 | 0 and 0 |
+| e46c3b79 | 2,796; 2,687; 2,644 | 118; 113; 111 | 300 | 3 and 2 |
+
+**The medians' ratio is 1.03 in CPU time and 1.05 in wall time, so the target of 0.4 is missed.** The runs with their first forks took about 1,810 CPU-s, and later trials 725.
+No replicate pair was needed, against 16.
+
+This subset probably flatters e46c3b79. To bound the time, it omits all cases of 750 nodes, and `region-outages`, `withheld-data` and `forged-messages`, which have the costliest
+trials. `congestion_control = "none"` was not measured.
