@@ -56,6 +56,8 @@ The p99 of `region-outages` is its partition of 30 s without a quorum.
   trials fall by that much was not measured.
 - **CUBIC at the default load with f nodes out** has 9 to 12% more mean latency. The likely cause is that smaller pieces leave smaller windows for the next round.
 - Each zone's first round in a new layout is cold, and takes up to 2 s.
+- **The simulator's memory.** A layout has reference cycles, and the simulator collects only the youngest generation, once per simulated minute. So the 32 cached
+  layouts outlive their eviction. With 31% of 150 nodes crashed, 177 existed at once in a run of 120 s, and 434 in one of 600 s. One takes 32 kB, or 240 kB at 1,000 nodes.
 
 ## What failed
 
