@@ -97,3 +97,8 @@ that is no harm is `not_reproduced` if all hints together change the metric by a
 A rejected hint stays rejected when it loses the field that an envelope or a forbid rule matched. For a forbid rule,
 that follows the run's verdict on the hint with equal values that is nearest in time. Values that a built-in advisor
 sends only in a simulation have no such verdict, and are judged without the removed fields.
+
+## At e46c3b79
+
+`benchmarks/explain_causes.py --seed 42` named 17 of 20 causes; at 5c76c21 it had named all. In case 6, the set had the right field, but all nodes and a window
+that began 5 s early. Case 8 named one of two fields. In case 16 it found no material harm to explain; why was not examined.
