@@ -89,3 +89,17 @@ now count toward liveness, as `budget` does; safety stays the promise that all a
 Random leaders with 1.01 times the timeout, without a guard, were `harmed` in one seed under 20 s of jitter. In 200 plain pairs, the longest gap had 39 losses to 39 gains over the
 whole run, 15 to 29 in the episode of the start, and 16 to 4 in that of the end. The end's surplus is real, but the advice is neutral over the run. This was not changed:
 if one episode's gains could offset another's losses, advice that helps at each start and stalls each end would be `unharmed`.
+
+## Results on new seeds
+
+All ran at 31 nodes, and at e46c3b79 unless they say otherwise.
+
+| Experiments | Result |
+|---|---|
+| 111 placebos of `verdict_errors.py`, in six short scenarios, mostly the four without flapping | 0 `harmed`, which bounds the rate only to 3%. 2 `inconclusive`, both with random leaders; one took 652 forks. |
+| Its 28 planted harms, at 32933ec4 | 27 `harmed`. The mild stall beside gains was cleared, in a seed whose controls stalled as long in 2 of 20 forks. One steady harm took 1,025 forks. |
+| Advice that turns harmful late; a learner; a reaction to a failed view; a growing backlog; short timeouts under 120 faults | 15 of 15 `harmed` |
+| A long timeout at three crashes, with the budget | 3 of 3 `harmed`, with no harm listed for a later episode |
+| A mild reaction to a failed view | 3 of 3 `unharmed` |
+| A placebo under 120 faults | One `unharmed` and one `inconclusive`; a third was stopped unfinished |
+| Bounds of nine trials, with losses in 14% and 36% of all trials | They held in 60 of 60 experiments. Without a loss the bound is 28%, so only the 30 with 36% could fail. |
