@@ -131,3 +131,22 @@ The last change costs throughput in the first of those overloaded schedules: 42%
 | 1,000 | 44.4, 40.2, 39.7 | 55.1, 60.2, 57.9 | 1.24, 1.50, 1.46 |
 
 One run at 692fc0cb had 1.54 at 1,000 nodes. The durability checker then looped over the sync of each finalize vote, which took 5% of a run, and now takes 0.5%. The rest of the profile is flat.
+
+**Verdicts.** `examples/protocols.toml` with seed 971 at 1a2bf0f7, with forks. No promise failed. A time limit stopped the trials of the four experiments that are marked unfinished. A cell has the
+control's mean latency in ms, and its ratio under `good` and under the [other advisor](#results). An experiment without a remark is `unharmed`.
+
+| Scenario | Jolteon | Simplex |
+|---|---|---|
+| `steady` | 645; 0.99, 1.00 | 292; 1.01, 1.00 |
+| `leader-failures` | 687; 0.97, 1.00 | 325; 1.01, 1.00 |
+| `fifth-crashed` | 656; 0.98, 0.98 | 288; 1.02, 1.02 `harmed` in the peak latency |
+| `disk-failures` | 861; 0.99, 1.00 | 561; 0.89 `harmed` in the node lag, 1.00 |
+| `silent-nodes` | 678; 1.00, 0.96 | 298; 0.98, 0.98 |
+| `byzantine-leaders` | 932; 0.90, 1.01 | 495; 0.72, 0.97; both `harmed` in the stall time |
+| `forged-messages` | 1,192; 0.73, 1.01 `inconclusive` | 8,776; 0.69, 0.87; both unfinished |
+| `bursts` | 1,181; 0.95, 1.00 | 1,924; 1.00, 1.00 |
+| `region-outages` | 1,818; 0.86, 1.00 | 2,817; 1.15 unfinished, 1.00 |
+| `withheld-data` | 1,439; 0.93 `harmed` in the commit gap, 1.00 `inconclusive` | 2,567; 1.00 unfinished, 0.99 `inconclusive` |
+
+The harms were not examined one by one. Under forged messages, Simplex falls behind while faulty leaders answer probes and fail their views. The likely cause is that a timeout
+then follows every two blocks, instead of every eight.

@@ -27,3 +27,9 @@ unequal timeouts and small batches, added almost nothing under the full one.
 
 One seed cannot rank candidates that differ by a few percent, so the campaign runs on other seeds, and
 its results are a lower bound on what advice can cost.
+
+## With forks
+
+One fresh seed of each of the 18 entries, at 1a2bf0f7: the mean latency is at most 1.03 times the control's, and the p99 1.09 times. Seven are `harmed` in liveness, and one is `inconclusive`;
+the target is none. All seven nominate faulty leaders: three in `byzantine-leaders`, two in `forged-messages`, and one each in `region-outages` and `withheld-data`. Their statistics are an
+episode's peak latency, commit gap or node lag. That fits [the one view that any guard must allow](onset-harms.md#the-least-that-any-guard-must-allow), so no rule was changed.
