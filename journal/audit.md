@@ -2,8 +2,8 @@
 
 The product's checkers read evidence that the product records. `tests/audit/` checks the same promises from outside, with
 `gact.AsyncClient` and the command line only. A model that wrote none of the product wrote it.
-[The audit of 0.2.0](#the-audit-of-020) lists the promises, and two later entries have the results [after new leader rules](audit-after-new-leader-rules.md)
-and [after Simplex](audit-after-simplex.md).
+[The audit of 0.2.0](#the-audit-of-020) lists the promises, and later entries have the results [after new leader rules](audit-after-new-leader-rules.md),
+[after Simplex](audit-after-simplex.md) and [for 0.4.0](audit-of-0.4.0.md).
 
 ```sh
 pytest tests/audit                              # unit tests of the checks, and the quick form
