@@ -83,6 +83,22 @@ Padding pays only while several runs share a host. A run's calls are sequential,
 in a fifth of the learned night, the 50M model's replicates took 400 to 500 s for 50 to 70 s of their own CPU time. More replicas on idle cores
 would remove only the wait for other runs' batches, and were not tried.
 
+### Live, with a failing replica
+
+`live_advisor_isolation.py`, 31 nodes, seeds 9602 to 9613, at a load of 30 to 85. The values are the p99.9 latency in milliseconds. No run changed a view.
+
+| Advisor | Runs without a saturated host | Median ratio | Runs with one |
+|---|---|---|---|
+| None | 998, 1,077, 1,093, 1,177, 1,253, 1,303, 1,428 | | 1,710, 1,928 |
+| A slow replica | 1,018, 1,027, 1,049, 1,073 | 0.88 | 1,823 |
+| A hung one | 974, 1,113, 1,252, 1,420, 1,589 | 1.06 | 1,689, 1,795, 1,948, 2,852 |
+| A dead one | 1,020, 1,094, 1,148, 1,239 | 0.95 | 3,192 |
+
+The hung replica's two high values each come from one second, 2 and 7 s after it hung; its other timeouts, one every 3 s, left no mark. Runs without an
+advisor have outliers too, and all values above 1,600 came with nodes that waited for a core. A probe's fsyncs took at most 40 ms in the later runs, so the disk was not
+their cause. The host's load is the likely one. At e46c3b79 and a load of 5 to 7, seed 9620 had 870 ms without an advisor, 891 with a slow replica and 926 with a hung
+one. Its dead replica's run had 1,606, while a test suite started on the host. That peak came 20 s after the last call, and the seconds around the death stayed at 840 or less.
+
 ## Forks of an ordinary Python advisor
 
 Feeding the earlier observations to a new process was the first plan, and works for commands too. With 30 forks per run it would
