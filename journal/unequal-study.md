@@ -40,3 +40,17 @@ The same command, after the changes to striped payloads. No promise failed.
 
 The cost of slow leaders on a WAN did not recur. With seeds 1 and 2, the controls at 100 Mbit/s have 6 to 13 view changes without any
 fault, and the large ratios are from those seeds. Without further trials, they are neither confirmed nor cleared.
+
+## Sixteen seeds
+
+Four seeds were too few, so the file now has 16 new ones. At 3652148a they took 21 core-minutes without trials, and no promise failed. A cell has the geometric mean of the
+mean latency's ratio, and its 95% t interval. The erratic seeds 1 and 2 are not among them; no seed was selected or dropped.
+
+| The slow quarter | Advice | Reputation | Round-robin |
+|---|---|---|---|
+| Processors | Fast leaders | 0.81; 0.76 to 0.85 | 0.82; 0.78 to 0.85 |
+| | Slow leaders | 1.02; 1.00 to 1.04 | 1.02; 1.00 to 1.05 |
+| 100 Mbit/s | Fast leaders | 0.92; 0.87 to 0.96 | 0.93; 0.90 to 0.96 |
+| | Slow leaders | 1.07; 1.03 to 1.11 | 1.06; 1.03 to 1.10 |
+| 150 Mbit/s, with restarts | Fast peers | 1.04; 1.00 to 1.09 | 0.99; 0.95 to 1.04 |
+| | Slow peers | 1.02; 1.00 to 1.04 | 1.01; 0.97 to 1.06 |
