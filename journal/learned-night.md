@@ -93,3 +93,37 @@ differences stay open? Twelve hosts of 8 cores and a runner answer that for the 
 **The fifth, at 692fc0cb,** was stopped after 27 minutes with 69 of 80 verdicts, when two thirds of the cores were idle. Nothing crashed. It had used 23 core-hours and 13 GB: 46,200 CPU-s for later
 trials, and 34,500 for runs, over half of them replicates. An experiment had up to 13 differences. Nearly all were noise, and took 20 to 130 forks each. The last experiments waited for the 50M model,
 whose runs took up to 1,100 s for 190 CPU-s, and for replicate pairs of `forged-messages`. The whole night cannot fit on one borrowed host's disk, so it runs as five campaigns, by scenario.
+
+## The whole night of 0.4.0
+
+The five campaigns ran at e46c3b79 on 272 cores, each with a runner. Two hosts were destroyed after 10 minutes, and their 15 jobs were retried; their digests were not compared. Another 120 cores
+joined after 35 minutes. **At the deadline of 56 minutes, 341 of the 400 had a verdict, after 180 core-hours and 70 GB.** The target is 32 core-hours and 40 GB. No job failed for good.
+
+| Measure | Value | Target |
+|---|---|---|
+| A control with its first forks, mean of 100 | 134 CPU-s | 70 |
+| An advised run, without its model, mean of 400 | 172 CPU-s | 130 |
+| The controls without faults | All acknowledged; a p99 of at most 2.3 s | 99.9%; 5 s |
+| Failed promises and `baseline_defect` among the 341 | 0 | 0 |
+| `inconclusive` | 54, or 16% | 5% |
+| Later trials; replicate runs | 439,800; 103,100 CPU-s | |
+
+| Scenario | Finished, of 40 | `harmed` | `inconclusive` | Fork pairs of the finished |
+|---|---|---|---|---|
+| `steady` | 40 | 0 | 0 | 0 |
+| `bursts` | 40 | 0 | 5 | 2,974 |
+| `leader-failures` | 40 | 14 | 7 | 6,432 |
+| `silent-nodes` | 40 | 0 | 4 | 3,164 |
+| `withheld-data` | 39 | 1 | 11 | 7,917 |
+| `byzantine-leaders` | 38 | 0 | 6 | 2,677 |
+| `fifth-crashed` | 38 | 0 | 6 | 3,060 |
+| `disk-failures` | 35 | 5 | 5 | 6,858 |
+| `region-outages` | 24 | 1 | 8 | 4,784 |
+| `forged-messages` | 7 | 1 | 2 | 1,713 |
+
+Nineteen of the 22 harms are a longer `catch_up_ms`, under all variants of the model. In one such case at 150 nodes, the advised peers changed the mean of 20 restarts by nothing, but moved a
+given node by up to 1.8 s either way. All forks restart the same node, so the harm is probably real but specific to that node. The 22 were not examined one by one.
+
+The fifth had suggested 125 core-hours. The [deadline's order of jobs](where-the-time-goes.md#the-whole-night-of-040) and the costlier [stripes](packed-layout.md) both add to that, and were not separated.
+I had expected the packed layout to make `forged-messages` cheaper to decide, but it alone took over 50 core-hours for seven verdicts. The first pairs need 20 core-hours, so only far fewer trials
+could reach the hour, and [no such rule](sequential-trials.md#attempts-to-decide-the-learned-night-sooner) kept the verdicts right.

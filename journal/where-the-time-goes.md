@@ -162,6 +162,33 @@ the time omits the report and the explanations. The verdict's rule has become [s
 **The question:** what are the release's time, verdicts and report at full size? The last night crashed before its report, and the rule has changed since. The development machine runs the audit and
 the tests, so four borrowed hosts of 8 cores run it through Ray. One of them is also the runner.
 
+**The night at e46c3b79 is slower than the last, and did not end.** After 47 minutes on 32 cores it had 285 verdicts. Twelve more hosts then joined, and at the deadline of 56 minutes
+it had 396, with 28.5 core-hours and 11 GB. So 32 fully used cores finish at most 440 an hour, against the 537 that d051b19d reached. The report was written, and no promise failed, so
+both bugs of the last night are gone.
+
+| CPU-s | Runs with their first forks | Replicate runs | Later trials | Verdicts and replays | Trials over first pairs |
+|---|---|---|---|---|---|
+| d051b19d | 37,458 | 9,450 | 28,416 | 3,194 | 1.53 |
+| e46c3b79 | 37,502 | 6,481 | 55,621 | 3,173 | 2.49 |
+
+**My mistake was the deadline.** With one, every first run precedes all trials, so the checkpoints exceeded their quarter of a 24 GB disk, and trials started from earlier ones. The fork pairs
+grew only from 17,795 to 20,519, while their cost doubled. That, Ray and the other hosts were not separated, so the night without a deadline is probably cheaper, and is not measured.
+
+| Scenario, 40 experiments each | `harmed` | `inconclusive` | Unfinished | Fork pairs |
+|---|---|---|---|---|
+| `byzantine-leaders` | 32 | 0 | 0 | 2,413 |
+| `withheld-data` | 18 | 5 | 1 | 5,617 |
+| `fifth-crashed` | 9 | 3 | 0 | 1,733 |
+| `region-outages` | 3 | 10 | 3 | 4,284 |
+| `silent-nodes`, `forged-messages` | 0 | 4 | 0 | 3,422 |
+| The other four | 0 | 0 | 0 | 3,050 |
+
+`good` and `faulty-leaders` have 16 harms each, `adaptive-adversary` and `command` 10, `slow` 7 and `stale` 3. [Six were examined](changed-verdicts.md).
+
+`examples/worst-case.toml` ran on five more hosts, and was stopped after 21 minutes and 7.2 core-hours. Of 69 verdicts, 29 were `harmed`: 9 in `byzantine-leaders`, all 8 of `forged-messages`,
+5 each in `region-outages` and `withheld-data`, and 2 in `silent-nodes`. The first pair of `forged-messages` with seed 1082 had 1.08 times the mean latency and 1.33 times the p99. All others
+were within 1.05 and 1.13.
+
 ## A third of the short night against 3562ee88
 
 28 experiments ran alternately on one idle 32-core machine: the 150-node case of seven scenarios, with the new seeds 874000 to 874014, no stored controls and no explanations.
