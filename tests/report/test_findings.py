@@ -5,7 +5,7 @@ from msgspec.structs import asdict, replace
 
 from gact.campaign.analysis.findings import build_findings_table, compute_findings
 from gact.report.findings_text import format_findings
-from gact.verdict.results import ComparedStatistic, PairValues, ScreenedDifference
+from gact.verdict.results import ComparedStatistic, HarmBound, PairValues, ScreenedDifference
 from tests.campaign.support import run_gact
 from tests.report.support import replace_spec, replace_verdict
 
@@ -175,3 +175,31 @@ def test_valid_seeds_do_not_clear_an_unpooled_seed(build_runs, seed_count, untes
         for run in runs[3:]
     ]
     assert decide_liveness(runs) == "inconclusive"
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_seed_bound_counts_a_loss_at_any_node_count(build_runs, order):
+    runs = build_runs([2, 2, 1, 1]) + build_runs([1, 1, 2, 2], 7)
+    assert compute_findings(runs[::order])[0].seed_bound == 1
+
+
+def test_seed_bound_holds_for_the_node_count_with_the_fewest_seeds(build_runs):
+    (finding,) = compute_findings(build_runs([1] * 9) + build_runs([1] * 3, 7))
+    assert finding.seed_bound == pytest.approx(1 - 0.05 ** (1 / 3), abs=1e-4)
+
+
+def test_invalid_run_is_no_clean_trial_of_the_seed_bound(build_runs):
+    runs = build_runs([1] * 9)
+    runs[3:] = [replace_verdict(run, invalid_reasons=("a host was saturated",)) for run in runs[3:]]
+    assert compute_findings(runs)[0].seed_bound == pytest.approx(1 - 0.05 ** (1 / 3), abs=1e-4)
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_overlapping_seeds_add_no_trials_and_drop_no_loss(build_runs, order):
+    def add_bounds(runs, loss_count):
+        bounds = (HarmBound(None, False, 1, 3, loss_count, 1),)
+        return [replace_verdict(run, bounds=bounds) for run in runs]
+
+    runs = add_bounds(build_runs([1] * 4), 0) + add_bounds(build_runs([1] * 3), 1)
+    (finding,) = compute_findings(runs[::order])
+    assert (finding.bound.trial_count, finding.bound.loss_count) == (12, 3)

@@ -120,9 +120,19 @@ class PooledFinding(Struct, frozen=True, kw_only=True, dict=True):
 
     @cached_property
     def bounds(self) -> list[HarmBound]:
-        """Those of each episode and stratum, with the trials of all seeds."""
-        verdicts = (item.verdict for item in self._list_tested_outcomes() if item.verdict)
-        return pool_bounds(bound for verdict in verdicts for bound in verdict.bounds)
+        """Those of each episode and stratum, with the trials of all seeds and node counts.
+
+        Experiments with one seed and node count share their trials' draws, so one of them counts.
+        """
+        shared: dict[object, list[HarmBound]] = defaultdict(list)
+        for spec, verdict in self._list_tested_experiments():
+            for bound in verdict.bounds:
+                key = spec.seed, spec.cluster.node_count, bound.episode_s, bound.has_faulty_leader
+                shared[key].append(bound)
+        return pool_bounds(
+            max(items, key=lambda bound: (bound.loss_count, -bound.trial_count))
+            for items in shared.values()
+        )
 
     @property
     def bound(self) -> HarmBound | None:
@@ -130,16 +140,21 @@ class PooledFinding(Struct, frozen=True, kw_only=True, dict=True):
 
     @cached_property
     def seed_bound(self) -> float | None:
-        """On the probability that another seed's first pair has a material loss anywhere."""
-        losses = {
-            item.experiment.spec.seed: any(
+        """On the probability that another seed's first pair has a material loss anywhere.
+
+        It is never below that of a node count, which may have fewer seeds than the others.
+        """
+        losses: dict[int | None, dict[int, bool]] = defaultdict(lambda: defaultdict(bool))
+        for spec, verdict in self._list_tested_experiments():
+            has_loss = any(
                 (x.advised - x.threshold) * (x.threshold - x.control) > 0
-                for x in item.verdict.statistics
+                for x in verdict.statistics
             )
-            for item in self._list_tested_outcomes()
-            if item.experiment.spec and item.verdict and item.verdict.statistics
-        }
-        return compute_upper_bound(len(losses), sum(losses.values())) if losses else None
+            if has_loss or (verdict.statistics and not verdict.invalid_reasons):
+                for node_count in (None, spec.cluster.node_count):
+                    losses[node_count][spec.seed] |= has_loss
+        bounds = (compute_upper_bound(len(item), sum(item.values())) for item in losses.values())
+        return max(bounds, default=None)
 
     def describe_bounds(self) -> str:
         if self.bound is None or self.seed_bound is None:
@@ -148,6 +163,9 @@ class PooledFinding(Struct, frozen=True, kw_only=True, dict=True):
 
     def _list_tested_outcomes(self) -> list[ExperimentOutcome]:
         return [item for item in self.outcomes if not list_untested_reasons(item)]
+
+    def _list_tested_experiments(self) -> list[Experiment]:
+        return _list_experiments(self._list_tested_outcomes())
 
     @property
     def name(self) -> str:
@@ -187,13 +205,7 @@ def compute_findings(
     ]
     findings = []
     for key, members in group_outcomes(outcomes, labels, ("scenario", "advisor")):
-        decision, decisions_by_node_count = decide_experiments(
-            [
-                Experiment(item.experiment.spec, item.verdict)
-                for item in members
-                if item.experiment.spec and item.verdict
-            ]
-        )
+        decision, decisions_by_node_count = decide_experiments(_list_experiments(members))
         if key in interrupted_keys:  # harmful advice can prolong a run, so the others are biased
             statuses = decision.statuses
             statuses.update({x: "inconclusive" for x in DIMENSIONS if statuses[x] == "unharmed"})
@@ -392,6 +404,14 @@ def _iterate_pairs(verdict: Verdict) -> Iterator[tuple[StatisticKey, PairValues]
         if statistic not in listed and not difference.pair_index and difference.draw_index is None:
             yield statistic, PairValues(0, difference.advised, difference.control)
         yield from ((statistic, pair) for pair in difference.pairs)
+
+
+def _list_experiments(outcomes: Iterable[ExperimentOutcome]) -> list[Experiment]:
+    return [
+        Experiment(item.experiment.spec, item.verdict)
+        for item in outcomes
+        if item.experiment.spec and item.verdict
+    ]
 
 
 def _count_seeds(experiments: Iterable[Experiment]) -> int:
