@@ -20,6 +20,7 @@ Three halts passed `progress` at 3562ee88.
    a seventh of them with a faulty leader, and the deadline grows faster than time passes.
 4. **Add the measured length of those views**, each capped at M + I + T. Chosen. A leader counts if it is faulty within
    I + T of the view's start. Counting the whole view would excuse 11 of 16 s in the four-node case.
+   It was later [limited to faults that select the leader](bug-rolling-halt-excuses-itself.md).
 
 The deadline of each single period still applies, so the rule only adds violations. A halt that exceeds the shortest D,
 has a quorum, and fails no deadline is `not_checked` unless it lies in one period.

@@ -37,6 +37,17 @@ def test_halt_fails_while_the_faulty_node_changes(tmp_path):
     assert "no correct node committed for the next" in result.violations[0]
 
 
+@pytest.mark.parametrize("duration_s", [80, 160])
+def test_deadline_of_a_rolling_restart_does_not_grow_with_the_halt(tmp_path, duration_s):
+    """Most failed views have a leader that restarts. Unguarded advice ensures the halt."""
+    tables = HALTING_TABLES | {"seed": 2, "duration_s": duration_s, "cluster": {"node_count": 4}}
+    tables["advisor"] = {"kind": "scripted", "phases": [{"window_s": [1, 1000], "timeout_ms": 50}]}
+    restarts = {"nodes": "all", "window_s": [2, 3.2], "rolling_interval_s": 1.6, "period_s": 6.4}
+    run = run_and_check(tmp_path, **tables, faults=[restarts])
+    assert run.promises["progress"].status == "fail"
+    assert run.promises["progress"].violations[0].endswith("the deadline is 67.2 s")
+
+
 def test_halt_is_undecided_while_a_fault_hits_every_leader(tmp_path):
     faults = [
         {"kind": "partition", "nodes": "leader", "window_s": [step / 4, (step + 1) / 4]}

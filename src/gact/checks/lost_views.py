@@ -1,21 +1,26 @@
-"""The time that the cluster spent in views whose leaders were faulty."""
+"""The time that the cluster spent in views whose leaders a fault with `nodes = "leader"` hit.
+
+Such faults can halt any protocol that has a leader. A fault on fixed nodes extends no deadline: the
+protocol's own timing decides which views it meets, so a halt would excuse itself.
+"""
 
 from bisect import bisect_left
 
 import numpy as np
 
-from gact.checks.scanning.faults import NodeIntervals
+from gact.checks.scanning.faults import NodeIntervals, list_impairments
 from gact.checks.scanning.node_rows import NEVER
 from gact.evidence.entries import Observation
+from gact.evidence.manifest import Manifest
 from gact.evidence.segment import Segment
-from gact.spec.experiment import ExperimentSpec
 
 
 class LostViews:
     """Tracks the views that a timeout certificate started. A halt has at most one other view."""
 
-    def __init__(self, spec: ExperimentSpec) -> None:
-        cluster = spec.cluster
+    def __init__(self, manifest: Manifest) -> None:
+        self._manifest = manifest
+        spec, cluster = manifest.spec, manifest.spec.cluster
         self._proposal_us = 1000 * (cluster.min_round_interval_ms + cluster.base_timeout_ms)
         self._max_view_us = self._proposal_us + 1000 * spec.guard.timeout_envelope_ms[1]
         self._entries: dict[int, tuple[int, int]] = {}  # by round: the first time, and the leader
@@ -35,8 +40,15 @@ class LostViews:
                     entry, self._entries.get(observation.round, entry)
                 )
 
-    def select_views(self, faults: NodeIntervals) -> None:
-        """Keep the views whose leader was faulty within a round interval and a base timeout."""
+    def select_views(self) -> None:
+        """Keep the views whose leader was hit within a round interval and a base timeout."""
+        manifest = self._manifest
+        impairments = zip(manifest.faults, list_impairments(manifest, False), strict=True)
+        faults = NodeIntervals(
+            interval
+            for fault, interval in impairments
+            if not fault.is_unscheduled and manifest.spec.faults[fault.index].targets_leader
+        )
         entries = sorted(self._entries.values())
         next_starts_us = [*(time_us for time_us, _ in entries), NEVER][1:]
         self._starts_us, self._ends_us = [], []

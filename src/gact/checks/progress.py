@@ -42,7 +42,7 @@ class ProgressChecker:
         self._manifest = manifest
         self._findings = findings
         self._highest_round = 0
-        self._lost_views = LostViews(manifest.spec)
+        self._lost_views = LostViews(manifest)
         timeout_us = manifest.spec.cluster.base_timeout_ms * 1000
         self._min_gap_us = min(self.deadline_us, _OPEN_STALL_TIMEOUT_COUNT * timeout_us)
         self._last_commit_us = np.zeros(manifest.spec.cluster.node_count, np.int64)
@@ -88,7 +88,7 @@ class ProgressChecker:
         ]
         untrusted = list_untrusted_intervals(manifest, self.rejoin_times_us)
         healthy = HealthyPeriods(manifest, intervals + untrusted)
-        self._lost_views.select_views(NodeIntervals(intervals + untrusted))
+        self._lost_views.select_views()
         compute_deadline_us = cache(deadlines.compute_commit_deadline_us)
         shortest_deadline_us = compute_deadline_us(frozenset())
         self.deadline_us = max(
@@ -115,7 +115,7 @@ class ProgressChecker:
         intervals = list_faulty_intervals(manifest, is_for_clients=False)
         intervals += list_untrusted_intervals(manifest, self.rejoin_times_us)
         healthy = HealthyPeriods(manifest, intervals)
-        self._lost_views.select_views(NodeIntervals(intervals))
+        self._lost_views.select_views()
         later_us = commit_times_us[commit_times_us > record.start_us]
         edges_us = np.concatenate(([record.start_us], later_us, [manifest.end_us]))
         self._check_commit_gaps(edges_us, healthy, deadlines.compute_commit_deadline_us)
@@ -201,7 +201,7 @@ class ProgressChecker:
     ) -> None:
         """Check the gap's part in each period, and then in each sequence of several periods.
 
-        A sequence has no bound on its faulty leaders, so their views extend its deadline.
+        Only faults that select the leader extend a sequence's deadline, by the views that they hit.
         """
 
         def check_part(periods: list[Interval]) -> bool:
