@@ -32,7 +32,7 @@ from tests.support.standing import (
 pytestmark = pytest.mark.live
 
 
-@pytest.fixture(params=["99cec7e", "66a7e1c", "c901cd1", "3562ee88"])
+@pytest.fixture(params=["99cec7e", "66a7e1c", "c901cd1", "3562ee88", "1d686f08"])
 def directory(request, tmp_path):
     archive_path = Path(__file__).with_name("fixtures") / f"cluster-{request.param}.tar.xz"
     shutil.unpack_archive(archive_path, tmp_path)

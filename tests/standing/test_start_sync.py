@@ -5,6 +5,7 @@ import shutil
 from contextlib import ExitStack
 from pathlib import Path
 
+from gact.standing.file_sync import sync_node_files
 from gact.standing.recovery.commands import recover_cluster
 from gact.standing.start_checks import prepare_start
 from gact.transport.membership import ClusterDirectory
@@ -26,6 +27,7 @@ def test_start_syncs_keys_settings_and_linked_data_with_their_directories(tmp_pa
         (directory / "trace/node-0/segment").touch()
         synced_inodes = set()
         monkeypatch.setattr(os, "fsync", lambda item: synced_inodes.add(os.fstat(item).st_ino))
+        assert sync_node_files(cluster, range(4), timeout_s=60) == {}
         prepare_start(cluster, range(4))
     paths = [tmp_path, directory, volume.parent, *volume.parent.rglob("*")]
     for pattern in ("*.json", "keys", "keys/*", "epochs", "epochs/**/*", "trace/**/*"):

@@ -45,6 +45,9 @@ ProtocolName = Literal["jolteon", "simplex"]
 JOLTEON_VIEWS = ViewLayout(4)
 VIEW_LAYOUTS: dict[ProtocolName, ViewLayout] = {"jolteon": JOLTEON_VIEWS, "simplex": ViewLayout(1)}
 
+VIEW_ROUND_COUNT = JOLTEON_VIEWS.round_count
+"""Stored clusters and results embed plug-ins that copy a built-in rule which imported this."""
+
 SPAN_ROUND_COUNT = 4
 """The guard and the clients judge delays over a span of rounds, whatever the length of a view."""
 

@@ -55,6 +55,11 @@ class BaselineState(Struct, frozen=True, gc=False):
     delay_exponent: int = 0  # a lower bound for `timeout_exponent`, until the next fast round
     stall_view_count: int = 0  # failed views since the last commit, up to _STALL_VIEW_COUNT
 
+    @property
+    def is_first_round(self) -> bool:
+        """Stored subclasses of `BuiltinBaseline` read `starts_span` by this name."""
+        return self.starts_span
+
 
 class BuiltinBaseline(Struct, frozen=True):
     timeouts_ms: tuple[int, ...]  # by backoff exponent

@@ -12,7 +12,7 @@ from gact.core.config import NO_NODE, ClusterConfig
 from gact.core.facts import RoundSample
 from gact.core.local import flag_different, flag_less, select_value
 from gact.core.parameters import NodeObservation
-from gact.core.views import SPAN_ROUND_COUNT, ViewLayout
+from gact.core.views import JOLTEON_VIEWS, SPAN_ROUND_COUNT, ViewLayout
 
 OCTAVE_STEP_COUNT = 4
 MIN_WINDOW_BYTES = 2 << 10
@@ -35,7 +35,7 @@ class WindowLimits(Struct, frozen=True):
     initial_step: int
     fast_round_ms: int  # shorter rounds are not told apart
     duration_step_ms: int
-    views: ViewLayout
+    views: ViewLayout = JOLTEON_VIEWS  # stored plug-ins set only the fields above
     spread_ms: int = 0  # what a distant leader or a cold connection adds to the shortest round
     capacity_bytes: int | None = None  # the largest payload within the capacity condition
 

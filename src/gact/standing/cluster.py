@@ -37,6 +37,7 @@ from gact.standing.directory import (
     write_settings,
 )
 from gact.standing.fences import write_fences
+from gact.standing.file_sync import DiskFailure, sync_node_files
 from gact.standing.first_start import check_unused_disks, initialize_nodes
 from gact.standing.health import (
     describe_halt,
@@ -48,6 +49,7 @@ from gact.standing.history_check import check_one_history
 from gact.standing.peer_queries import query_time_zero_ns
 from gact.standing.reconfiguration import check_compatibility, update_network_constants
 from gact.standing.start_checks import (
+    check_node_logic,
     prepare_start,
 )
 from gact.standing.upgrades import upgrade_directory
@@ -79,16 +81,26 @@ def start_cluster(
     check_compatibility(cluster, spec)
     if not is_new:
         check_public_keys(cluster)
+        check_node_logic(cluster, spec)
         if is_first_start and should_unfence and not is_one_host(cluster):
             raise InputError("--first-start cannot be combined with --unfence on several hosts")
-    prepare_start(cluster, nodes, should_unfence)
+    host_node_count = len(nodes)
+    disk_failures = sync_node_files(cluster, nodes, spec.live.start_timeout_s)
+    failures = _describe_disk_failures(disk_failures)
+    unreadable_nodes = [node for node, failure in disk_failures.items() if not failure.is_timeout]
+    nodes = [node for node in nodes if node not in disk_failures]
+    if not nodes:
+        raise RunError("\n".join(failures))
+    running = _find_processes(cluster, nodes)
+    _check_limits(cluster, spec, [node for node in nodes if get_node_name(node) not in running])
+    prepare_start(cluster, nodes, should_unfence, unreadable_nodes)
     check_one_history(cluster, nodes)
     with closing(start_process_group(cluster.path, cluster.path / LOG_DIRECTORY)) as group:
         settings = read_settings(cluster)
         if is_first_start:
             check_unused_disks(cluster, nodes)
             stop_cluster(cluster, nodes)  # an `up` without the option may have left them waiting
-        running = _find_processes(cluster, nodes)
+        running = _find_processes(cluster, [*nodes, *disk_failures])
         if not running:
             time_zero_ns = 0
             # Changed windows count from this start, or they could all have passed.
@@ -103,14 +115,13 @@ def start_cluster(
         _stop_processes(cluster, failed_names)
         running = {name: pid for name, pid in running.items() if name not in failed_names}
         stopped_nodes = [node for node in nodes if get_node_name(node) not in running]
-        _check_limits(cluster, spec, stopped_nodes)
         if is_new or is_first_start:
             initialize_nodes(cluster, nodes, should_ask_peers=not is_new)
         service_jobs = _build_service_jobs(cluster, spec, nodes)
         jobs = {name: encode_job(service_jobs[name]) for name in service_jobs.keys() - running}
         if METRICS_PROCESS in jobs:
             group.spawn_process(METRICS_PROCESS, jobs[METRICS_PROCESS], dies_with_server=False)
-        failures = _spawn_nodes(cluster, spec, stopped_nodes, is_new, group)
+        failures += _spawn_nodes(cluster, spec, stopped_nodes, is_new, group)
         failures += _wait_until_ready(group, spec.live.start_timeout_s)
         if ADVISOR_PROCESS in jobs:
             group.spawn_process(ADVISOR_PROCESS, jobs[ADVISOR_PROCESS], dies_with_server=False)
@@ -123,15 +134,21 @@ def start_cluster(
         reports = inspect_nodes(cluster, stopped_nodes)
         warn_of_lost_disks(cluster, [report.node for report in reports if report.pid])
         if should_wait:
-            failures += _wait_for_commits(cluster, nodes, group, spec.live.start_timeout_s)
+            reported_nodes = sorted([*nodes, *unreadable_nodes])
+            failures += _wait_for_commits(cluster, reported_nodes, group, spec.live.start_timeout_s)
         failures += _take_failures(group)
         group.detach_processes()
     # The group reports no exit of a node that an earlier command has started.
     if dead_nodes := [report.node for report in inspect_nodes(cluster, nodes) if not report.pid]:
         failures.append(f"not running: {name_nodes(dead_nodes)}")
     if failures:
-        summary = f"{len(nodes) - len(dead_nodes)} of this host's {len(nodes)} nodes keep running"
+        running_count = len(nodes) - len(dead_nodes)
+        summary = f"{running_count} of this host's {host_node_count} nodes keep running"
         raise RunError("\n".join([*failures, f"{summary}; see {cluster.path / LOG_DIRECTORY}"]))
+
+
+def _describe_disk_failures(failures: dict[int, DiskFailure]) -> list[str]:
+    return [f"node {node} cannot start: {failure.message}" for node, failure in failures.items()]
 
 
 def _check_limits(cluster: ClusterDirectory, spec: ExperimentSpec, nodes: Sequence[int]) -> None:
@@ -193,10 +210,13 @@ def run_foreground_node(cluster: ClusterDirectory, node: int, is_first_start: bo
         settings = read_settings(cluster)
         check_public_keys(cluster)
         cluster.check_private_key(node)
+        check_node_logic(cluster, settings.spec)
+        if failures := sync_node_files(cluster, [node], settings.spec.live.start_timeout_s):
+            raise RunError(*_describe_disk_failures(failures))
+        _check_limits(cluster, settings.spec, [node])
         prepare_start(cluster, [node])
         check_one_history(cluster, [node])
         cluster = _restore_network_constants(cluster)
-        _check_limits(cluster, settings.spec, [node])
         if is_first_start:
             initialize_nodes(cluster, [node], should_ask_peers=True)
         warn_of_lost_disks(cluster, [node])

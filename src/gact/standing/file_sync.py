@@ -1,13 +1,20 @@
-"""Syncs the files that a start depends on, which the operator may have just copied or moved."""
+"""Syncs the files that a start depends on, which the operator may have just copied or moved.
+
+No function opens a file of `locks/`, because closing one would release its lock.
+"""
 
 import errno
 import os
-from collections.abc import Iterator, Sequence
+import time
+from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from threading import Thread
+from typing import NamedTuple
 
 from gact.durable_files import sync_path
 from gact.storage.disk import translate_errors
+from gact.storage.files import StorageError
 from gact.trace.standing.files import get_node_directory
 from gact.transport.membership import ClusterDirectory
 
@@ -16,21 +23,80 @@ _THREAD_COUNT = 8
 _IGNORED_ERRORS = (errno.ENOENT, errno.EACCES, errno.EINVAL, errno.EROFS)
 
 
-def sync_start_files(cluster: ClusterDirectory, nodes: Sequence[int]) -> None:
-    """This opens no file of `locks/`, because closing one would release its lock."""
-    directories = [*map(cluster.get_data_directory, nodes)]
-    for path in {cluster.path, *map(cluster.get_epoch_path, cluster.list_epochs())}:
+class DiskFailure(NamedTuple):
+    message: str
+    is_timeout: bool = False  # any further access may block too
+
+
+def sync_node_files(
+    cluster: ClusterDirectory, nodes: Sequence[int], timeout_s: float
+) -> dict[int, DiskFailure]:
+    """Return the nodes whose own files cannot be synced within `timeout_s`. They must not start."""
+    results: dict[int, DiskFailure | None] = {}
+
+    def sync_node(node: int) -> None:
+        try:
+            for path in _list_node_paths(cluster, node):
+                _sync_if_possible(path)
+            results[node] = None
+        except (StorageError, OSError) as error:
+            results[node] = DiskFailure(str(error))
+
+    # The interpreter's exit would wait for an executor's thread that a hung disk blocks.
+    threads = [Thread(target=sync_node, args=(node,), daemon=True) for node in nodes]
+    for thread in threads:
+        thread.start()
+    deadline_s = time.monotonic() + timeout_s
+    for thread in threads:
+        thread.join(deadline_s - time.monotonic())
+    message = f"its files were not synced within live.start_timeout_s = {timeout_s:g}"
+    timeout = DiskFailure(message, is_timeout=True)
+    return {node: failure for node in nodes if (failure := results.get(node, timeout))}
+
+
+def sync_shared_files(cluster: ClusterDirectory) -> None:
+    """Raise StorageError if a file that belongs to no single node cannot be synced."""
+    directories = [get_node_directory(cluster.path, 0).parent]
+    for path in _list_epoch_paths(cluster):
         directories += path, path / "keys"
-    trace_directories = (get_node_directory(cluster.path, node) for node in nodes)
-    for root in (cluster.path / "advisors", *trace_directories):
-        directories += root.parent, *(Path(parent) for parent, _, _ in os.walk(root))
+    node_stems = {
+        path.stem
+        for node in range(cluster.config.node_count)
+        for path in (cluster.get_key_path(node), get_node_directory(cluster.path, node))
+    }
+    files = [path for item in directories for path in item.glob("*") if path.stem not in node_stems]
+    advisor_directories = _list_directory_tree(cluster.path / "advisors")
+    files += [path for item in advisor_directories for path in item.glob("*")]
+    directories += advisor_directories
+    with ThreadPoolExecutor(_THREAD_COUNT) as threads:
+        list(threads.map(_sync_if_possible, _expand_paths(directories, files)))
+
+
+def _list_node_paths(cluster: ClusterDirectory, node: int) -> set[Path]:
+    directories = _list_directory_tree(get_node_directory(cluster.path, node))
+    directories.append(cluster.get_data_directory(node))
+    files = [path for directory in directories for path in directory.glob("*")]
+    for path in _list_epoch_paths(cluster):
+        files += (path / "keys").glob(f"{node}.*")
+    return _expand_paths(directories, files)
+
+
+def _list_epoch_paths(cluster: ClusterDirectory) -> set[Path]:
+    return {cluster.path, *map(cluster.get_epoch_path, cluster.list_epochs())}
+
+
+def _list_directory_tree(root: Path) -> list[Path]:
+    return [Path(parent) for parent, _, _ in os.walk(root)]
+
+
+def _expand_paths(directories: Iterable[Path], files: Iterable[Path]) -> set[Path]:
+    """Return those that exist, and the directories that lead to them."""
     paths: set[Path] = set()
     for directory in filter(os.path.isdir, directories):
         paths.update(_iterate_ancestors(directory))
-        for path in filter(os.path.isfile, directory.glob("*")):
-            paths.update(_iterate_ancestors(path) if path.is_symlink() else [path])
-    with ThreadPoolExecutor(_THREAD_COUNT) as threads:
-        list(threads.map(_sync_if_possible, paths))
+    for path in filter(os.path.isfile, files):
+        paths.update(_iterate_ancestors(path) if path.is_symlink() else [path])
+    return paths
 
 
 def _iterate_ancestors(path: Path) -> Iterator[Path]:

@@ -2,6 +2,7 @@
 
 from msgspec.structs import asdict, replace
 
+from gact.core.config import ClusterConfig
 from gact.errors import InputError
 from gact.runtime.launcher.provisioning import (
     list_host_indexes,
@@ -37,10 +38,16 @@ def check_compatibility(cluster: ClusterDirectory, spec: ExperimentSpec) -> None
 
 
 def update_network_constants(cluster: ClusterDirectory, spec: ExperimentSpec) -> ClusterDirectory:
-    """Store the constants that follow changeable settings. No signature depends on them."""
-    membership = cluster.membership
-    derived = build_cluster_config(spec, host_indexes=list_host_indexes(membership.endpoints))
-    config = replace(
+    if (config := derive_network_constants(cluster, spec)) == cluster.config:
+        return cluster
+    return write_membership(cluster.path, replace(cluster.membership, config=config))
+
+
+def derive_network_constants(cluster: ClusterDirectory, spec: ExperimentSpec) -> ClusterConfig:
+    """Replace the constants that follow changeable settings. No signature depends on them."""
+    host_indexes = list_host_indexes(cluster.membership.endpoints)
+    derived = build_cluster_config(spec, host_indexes=host_indexes)
+    return replace(
         cluster.config,
         locations=derived.locations,
         leader_delays_us=derived.leader_delays_us,
@@ -55,9 +62,6 @@ def update_network_constants(cluster: ClusterDirectory, spec: ExperimentSpec) ->
         max_value_bytes=None,
         has_leader_reputation=derived.has_leader_reputation,
     )
-    if config == cluster.config:
-        return cluster
-    return write_membership(cluster.path, replace(membership, config=config))
 
 
 def _get_fixed_values(spec: ExperimentSpec) -> dict[str, object]:

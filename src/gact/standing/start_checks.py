@@ -6,22 +6,29 @@ epochs/E/membership.json   the `cluster.json` of epoch E, written once the epoch
 
 from collections.abc import Sequence
 
-from gact.errors import InputError
+from gact.crypto.keys import SECRET_BYTES, PrivateKeys
+from gact.errors import GactError, InputError
+from gact.faults.byzantine.build import LogicFactory
+from gact.node.node import Node
+from gact.replication.records import RecoveredState
+from gact.replication.shared import SharedWork
 from gact.runtime.launcher.ports import is_local_address, register_ports
 from gact.runtime.launcher.process_locks import (
     hold_process_lock,
 )
+from gact.spec.experiment import ExperimentSpec
 from gact.standing.directory import (
     CREATION_MARKER,
     PREVIOUS_MEMBERSHIP_FILE,
 )
 from gact.standing.fences import has_fence, remove_fences
-from gact.standing.file_sync import sync_start_files
+from gact.standing.file_sync import sync_shared_files
 from gact.standing.health import (
     RESTORE_ADVICE,
     list_unrecorded_nodes,
     name_nodes,
 )
+from gact.standing.reconfiguration import derive_network_constants
 from gact.standing.upgrades import (
     START_LOCK,
     check_first_epoch_records,
@@ -42,16 +49,24 @@ EPOCH_MEMBERSHIP_FILE = "membership.json"
 
 
 def prepare_start(
-    cluster: ClusterDirectory, nodes: Sequence[int], should_unfence: bool = False
+    cluster: ClusterDirectory,
+    nodes: Sequence[int],
+    should_unfence: bool = False,
+    failed_nodes: Sequence[int] = (),
 ) -> None:
-    """Raise InputError, with every disk unchanged, unless `nodes` may start on this machine."""
+    """Raise InputError, with every disk unchanged, unless `nodes` may start on this machine.
+
+    The caller has synced their own files. `failed_nodes` do not start, but their fences and their
+    votes in the previous epoch still count.
+    """
+    all_nodes = [*nodes, *failed_nodes]
     _check_addresses(cluster, nodes)
     check_latest_epoch(cluster)
     if not cluster.epoch_path.is_dir():
         raise InputError(
             f"{cluster.epoch_path} is missing; copy it from the directory of `gact cluster recover`"
         )
-    fenced_nodes = [node for node in nodes if has_fence(cluster.get_signing_path(node))]
+    fenced_nodes = [node for node in all_nodes if has_fence(cluster.get_signing_path(node))]
     if fenced_nodes and not should_unfence:
         raise InputError(
             f"{cluster.path}: `gact cluster down --fence` has stopped {name_nodes(fenced_nodes)} "
@@ -59,8 +74,8 @@ def prepare_start(
             "host or a quorum of the others still runs, use `gact cluster up --unfence`"
         )
     check_upgrade_of_hosts(cluster, nodes)
-    _check_previous_epoch(cluster, nodes)
-    sync_start_files(cluster, nodes)
+    _check_previous_epoch(cluster, all_nodes)
+    sync_shared_files(cluster)
     upgrade_directory(cluster)
     if fenced_nodes:
         remove_fences(cluster, fenced_nodes)
@@ -70,6 +85,20 @@ def prepare_start(
         mark_epoch_usable(cluster, nodes)
     ports = [endpoint.port for endpoint in cluster.membership.endpoints]
     register_ports(range(min(ports), max(ports) + 1), cluster.path)  # it may have been moved
+
+
+def check_node_logic(cluster: ClusterDirectory, spec: ExperimentSpec) -> None:
+    """Raise InputError unless a node can take its first step with the policy and its plug-ins.
+
+    A start converts the files of an earlier release, which then refuses them. So this comes first.
+    """
+    shared = SharedWork(derive_network_constants(cluster, spec), cluster.membership.create_scheme())
+    try:
+        logic = LogicFactory(spec, shared).get_logic(0)
+        if spec.plugins.rules or spec.plugins.baseline:
+            Node(0, logic, PrivateKeys(bytes(SECRET_BYTES)), 0).start(0, RecoveredState(), None)
+    except GactError as error:
+        raise InputError(f"{cluster.path}: {error}. Nothing was changed.") from error
 
 
 def check_latest_epoch(cluster: ClusterDirectory) -> None:
