@@ -15,6 +15,8 @@ although real nodes would reject each as late. Now the same file has 0 applied a
 
 ## The measurement
 
+[A later fix](bug-trial-measures-the-host.md) replaced the wall times of this section by own times.
+
 The trial simulates the experiment's first 64 calls, or 3 s of wall time with at least 4 calls. Its process is discarded, so an
 online learner starts fresh. A campaign runs one trial per advisor and cluster size, one at a time and before its first job.
 

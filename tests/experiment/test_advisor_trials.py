@@ -12,6 +12,8 @@ import tomli_w
 
 import gact
 from gact.advisors.hosting.call_timer import CallTimer
+from gact.campaign.advisors import try_advisors
+from gact.campaign.jobs import build_jobs
 from gact.errors import InputError, RunError
 from gact.evidence.manifest import read_manifest
 from gact.experiment import advisor_trials
@@ -70,7 +72,7 @@ def read_advisor(experiment_directory):
     ("times_ms", "expected"),
     [
         ([], {}),
-        ([5000, 2, 99, 3, 700], {}),
+        ([2, 99, 3, 700], {}),
         ([1000] * 4, {"min_ms": 951, "p50_ms": 951, "p99_ms": 951}),
         ([799] * 4, {"min_ms": 673, "p50_ms": 673, "p99_ms": 673}),
         ([801] * 4, {"min_ms": 951, "p50_ms": 951, "p99_ms": 951}),
@@ -297,6 +299,56 @@ def test_calls_that_wait_for_a_core_do_not_change_the_trace(tmp_path, table, sta
     assert verdict.advisor["response_max_ms"] >= 300
     quick = write_slow_model(tmp_path, table, [], latency={"p50_ms": 1}, **keys)
     assert run_experiment(tmp_path, quick, "quick").trace_digest == verdict.trace_digest
+
+
+@pytest.mark.parametrize("keys", [{}, BATCH_MODEL])
+def test_trial_omits_waits_for_a_core(tmp_path, table, starvation, keys):
+    starved = write_slow_model(tmp_path, table, [10, 11, 12], starvation, sandbox=False, **keys)
+    starved |= {"duration_s": 8, "guard": {"advice_deadline_ms": 800}}
+    run_experiment(tmp_path, starved)
+    assert read_advisor(tmp_path / "run").latency.list_percentiles_ms() == [1, 1, 1]
+
+
+def test_trial_omits_warm_up_calls(tmp_path, table):
+    run_experiment(tmp_path, write_slow_model(tmp_path, table, range(4)) | {"duration_s": 2})
+    assert read_advisor(tmp_path / "run").latency.list_percentiles_ms() == [1, 1, 1]
+
+
+JOLTEON_MODEL = """
+import time, gact
+
+class Model(gact.BatchAdvisor):
+    def setup(self, options):
+        self.step = options.step
+
+    def create_state(self, context):
+        assert context.protocol == "jolteon" or self.step != "create_state"
+        return context.protocol
+
+    def advise_batch(self, observations, states):
+        assert states[0] == "jolteon"
+        time.sleep(0.115)
+        return [None] * len(states), states
+"""
+
+
+@pytest.mark.parametrize("step", ["create_state", "advise_batch"])
+def test_failure_in_one_experiment_does_not_reach_the_trial_of_another(tmp_path, table, step):
+    (tmp_path / "model.py").write_text(JOLTEON_MODEL)
+    table["advisor"] |= {"options": {"step": step}}
+    cases = [{"cluster": {"protocol": name}} for name in ("simplex", "jolteon", "simplex")]
+    campaign = {"runtime": "sim", "set": table, "experiments": [{"cases": cases}]}
+    cases[2]["seed"] = 2
+    (tmp_path / "campaign.toml").write_text(tomli_w.dumps(campaign))
+    jobs, failures = try_advisors(build_jobs(gact.load_campaign(tmp_path / "campaign.toml")), 1)
+    advisors = [job.spec.advisor for job in jobs if job.spec.advisor.is_external]
+    assert not failures and {advisor.latency.p50_ms for advisor in advisors} == {119}
+
+
+def test_reported_time_counts_if_the_caller_saw_no_wait():
+    timer = CallTimer(list)
+    timer.start_call(0.1)
+    assert timer.read_time_line(b"own time 0.125") and timer.measure_own_time_s() == 0.125
 
 
 def test_suspension_of_the_caller_is_not_the_advisors_time():

@@ -26,7 +26,7 @@ from gact.experiment.advisor_trials import (
     needs_latency,
     read_stored_advisor,
     restore_trial,
-    run_trial,
+    run_shared_trial,
 )
 from gact.experiment.variables import HOST_VARIABLES
 from gact.runtime.workers.pool import RETRY_COUNT, WorkerPool
@@ -101,24 +101,30 @@ def try_advisors(
     """
     keys = {job.id: build_trial_key(job.spec) for job in jobs if job.spec.advisor.is_external}
     runs = [job for job in jobs if job.kind == "run" and job.id in keys]
-    specs = {keys[job.id]: job.spec for job in reversed(runs)}
+    specs: dict[TrialKey, list[ExperimentSpec]] = defaultdict(list)
+    for job in runs:
+        specs[keys[job.id]].append(job.spec)
     measured_keys = {keys[job.id] for job in runs if needs_latency(job.spec, job.runtime)}
     if len(runs) > 1:
         measured_keys |= {keys[job.id] for job in runs if may_queue(job.spec, job.runtime)}
-    uses_gpu = any(spec.advisor.gpu_count for spec in specs.values())
+    uses_gpu = any(job.spec.advisor.gpu_count for job in runs)
     count = 0 if uses_gpu else measure_available_memory_bytes() // _TRIAL_MEMORY_BYTES
     count = min(worker_count or count_available_cores(), max(count, _MIN_CONCURRENT_TRIAL_COUNT))
+    count = min([count, *(job.spec.advisor.get_run_limit(job.runtime) or count for job in runs)])
     trials, failures = dict[TrialKey, AdvisorTrial](), dict[TrialKey, JobFailure]()
     # A measurement has the host, and any model server, to itself.
     with closing(WorkerPool(1 if measured_keys else count, reuses_workers=True)) as pool:
         tasks = {
             key: pool.submit_task(
                 partial(
-                    run_trial, spec, key in measured_keys, _select_batch_size(experiments, spec)
+                    run_shared_trial,
+                    group,
+                    key in measured_keys,
+                    _select_batch_size(experiments, group[0]),
                 ),
                 retry_count=RETRY_COUNT,
             )
-            for key, spec in specs.items()
+            for key, group in specs.items()
         }
         for key, task in tasks.items():
             if error := task.future.exception():

@@ -4,20 +4,22 @@ The manifest of each advised run has the result, and a resumption takes it from 
 journal/advisor-latency.md has the reasons for the sample size and the grid.
 """
 
-import time
+from collections.abc import Iterator, Sequence
 from contextlib import closing
-from math import floor, log2
+from itertools import islice
+from math import floor, inf, log2
 from pathlib import Path
 from statistics import median
 
 from msgspec import Struct
 from msgspec.structs import replace
 
-from gact.advisors.answers import merge_parts, read_answers
+from gact.advisors.context import AdvisorContext, build_context
 from gact.advisors.hosting.batching.independence import is_batch_independent
 from gact.advisors.hosting.batching.session import BatchSession
 from gact.advisors.hosting.sim import SimAdvisor, open_sim_advisor
 from gact.advisors.hosting.trial import open_trial_directory
+from gact.advisors.status import AdvisorStartError
 from gact.crypto.hashing import hash_fields
 from gact.errors import GactError, RunError
 from gact.evidence.advisor_status import ADVISOR_DIRECTORY, STATUS_FILE, AdvisorStatus
@@ -30,11 +32,13 @@ from gact.spec.experiment import ExperimentSpec, Runtime, build_cluster_config
 from gact.spec.plugins.consent import require_consent
 from gact.verdict.summary import load_summary
 
+_MAX_CANDIDATE_COUNT = 8  # of the experiments whose trials may fail before a shared one does
 _MAX_CALL_COUNT = 64
-_MIN_CALL_COUNT = 4
+_INTERVAL_COUNT = 128  # of the round intervals in which a trial waits for more than the minimum
+_MIN_TIMED_CALL_COUNT = 4
 _TESTED_CALL_COUNT = 32
 _QUEUEING_FACTOR = 1.5
-_TIME_BUDGET_S = 3.0
+_TIME_BUDGET_S = 3.0  # of the calls' own times, so that a busy host takes the same sample
 _MIN_BATCHED_CALL_S = 0.004
 """A batch saves less than a lone call's time, and its padding costs about this much per call."""
 
@@ -49,6 +53,7 @@ class AdvisorTrial(Struct, frozen=True):
     batch_size: int | None = None
     is_repeatable: bool | None = None
     batch_s: float = 0  # the CPU time of a padded batch
+    has_failed: bool = False  # a call did, so the values come from the earlier calls
 
 
 def build_trial_key(spec: ExperimentSpec) -> TrialKey:
@@ -101,34 +106,56 @@ def run_trial(
 ) -> AdvisorTrial:
     """Raise GactError if the advisor does not start. A later failure shows in the real runs."""
     require_consent(spec.plugins)
-    spec = replace(spec, advisor=replace(spec.advisor, latency="measured"))
+    spec = replace(spec, advisor=replace(spec.advisor, latency=LatencySpec()))
     with open_trial_directory() as directory:
         advisor = open_sim_advisor(spec, build_cluster_config(spec), directory)
         assert advisor is not None and advisor.source.process is not None
         session, status = advisor.source.process.session, advisor.source.process.status
+        times_s = advisor.source.process.collect_own_times(_get_material_ms(spec) / 1000)
         with closing(advisor):
             trial = AdvisorTrial(session.measure_memory_bytes(), status.version)
             if isinstance(session, BatchSession):
                 session.samples = []
             if measures_latency or isinstance(session, BatchSession):
-                _simulate_first_rounds(spec, directory, advisor, status)
+                _simulate_first_rounds(spec, directory, advisor, status, times_s)
+            trial = replace(trial, has_failed=status.state != "ok")
             if isinstance(session, BatchSession):
-                size = spec.advisor.max_batch_size or _limit_batch_size(session, default_batch_size)
+                is_quick = min(times_s, default=inf) < _MIN_BATCHED_CALL_S
+                size = spec.advisor.max_batch_size or (1 if is_quick else default_batch_size)
                 trial = _test_batches(trial, session, status, size)
-        answers = merge_parts(read_answers(directory))[: status.call_count]
-    times_ms = [answer.latency_us / 1000 for answer in answers]
+    times_ms = [1000 * time_s for time_s in times_s]
     return replace(trial, latency=summarize_latency(spec, times_ms) if measures_latency else None)
 
 
-def _limit_batch_size(session: BatchSession, batch_size: int) -> int:
-    """Return 1 if any lone call is quick. A busy host can delay the others."""
-    for call in (session.samples or [])[-_TESTED_CALL_COUNT:] if batch_size > 1 else ():
-        start_s = time.monotonic()
-        if not (session.is_running and session.compute_batch([call], 1)):
-            break
-        if time.monotonic() - start_s < _MIN_BATCHED_CALL_S:
-            return 1
-    return batch_size
+def run_shared_trial(
+    specs: Sequence[ExperimentSpec], measures_latency: bool, default_batch_size: int = 1
+) -> AdvisorTrial:
+    """Return the first trial without a failure, so that no experiment's failure affects another.
+
+    Otherwise return the first that started, or raise the first one's GactError.
+    """
+    trials, errors = list[AdvisorTrial](), list[AdvisorStartError]()
+    for spec in islice(_select_candidates(specs), _MAX_CANDIDATE_COUNT):
+        try:
+            trials.append(run_trial(spec, measures_latency, default_batch_size))
+        except AdvisorStartError as error:
+            errors.append(error)
+        if trials and not trials[-1].has_failed:
+            return trials[-1]
+    if not trials:
+        raise errors[0]
+    return trials[0]
+
+
+def _select_candidates(specs: Sequence[ExperimentSpec]) -> Iterator[ExperimentSpec]:
+    """Yield the longest experiment, the last, and one for each other context than theirs."""
+    specs = sorted(specs, key=lambda spec: -spec.duration_s)
+    contexts: list[AdvisorContext] = []
+    for index, spec in enumerate([specs[0], *specs[:0:-1]]):
+        context = replace(build_context(spec, build_cluster_config(spec)), seed=0)
+        if index < 2 or context not in contexts:
+            contexts.append(context)
+            yield spec
 
 
 def _test_batches(
@@ -147,8 +174,8 @@ def _test_batches(
 
 
 def summarize_latency(spec: ExperimentSpec, times_ms: list[float]) -> LatencySpec:
-    """The first call may compile the model, and the host may have delayed one other call."""
-    times_ms = sorted(times_ms[1:] or times_ms or [0])
+    """The longest time does not count, since the host may have delayed one call unnoticed."""
+    times_ms = sorted(times_ms or [0])
     high_ms = max(times_ms[-2:][0], median(times_ms))
     material_ms, deadline_ms = _get_material_ms(spec), spec.guard.advice_deadline_ms
 
@@ -229,8 +256,13 @@ def _get_material_ms(spec: ExperimentSpec) -> float:
 
 
 def _simulate_first_rounds(
-    spec: ExperimentSpec, directory: Path, advisor: SimAdvisor, status: AdvisorStatus
+    spec: ExperimentSpec,
+    directory: Path,
+    advisor: SimAdvisor,
+    status: AdvisorStatus,
+    times_s: list[float],
 ) -> None:
+    """The calls extend `times_s`. A short experiment continues until it has enough of them."""
     from gact.runtime.sim.simulation import Simulation
     from gact.trace.archive import ArchiveRecorder
 
@@ -238,9 +270,10 @@ def _simulate_first_rounds(
     interval_us = build_cluster_config(spec).round_interval_us
     simulation = Simulation(spec, directory, recorder, advisor)
     with closing(recorder), closing(simulation.generator):
-        end_s = time.monotonic() + _TIME_BUDGET_S
-        while simulation.now_us < 1e6 * spec.duration_s and status.state == "ok":
-            has_enough = status.call_count >= _MIN_CALL_COUNT and time.monotonic() > end_s
+        short_end_us, end_us = sorted([1e6 * spec.duration_s, _INTERVAL_COUNT * interval_us])
+        while simulation.now_us < end_us and status.state == "ok":
+            is_over = sum(times_s) > _TIME_BUDGET_S or simulation.now_us >= short_end_us
+            has_enough = is_over and len(times_s) >= _MIN_TIMED_CALL_COUNT
             if has_enough or status.call_count >= _MAX_CALL_COUNT:
                 return
             simulation.run_until(simulation.now_us + interval_us)

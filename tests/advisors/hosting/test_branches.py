@@ -6,8 +6,9 @@ from contextlib import closing
 
 import pytest
 
-from tests.advisors.builders import GuardGroup, create_command
-from tests.advisors.hosting.test_sandbox import mechanisms  # noqa: F401
+from tests.advisors.builders import GuardGroup, create_command, read_status
+from tests.advisors.hosting.test_sandbox import mechanisms, require_mechanisms  # noqa: F401
+from tests.runtime.launcher.processes import wait_until
 
 MODEL = """
 import os, random, tempfile, threading, time, gact, numpy
@@ -21,9 +22,11 @@ class Model(gact.Advisor):
         self.call_count, self.pid = 0, os.getpid()
         exec(context.options.get("in_setup", ""))
         self.in_branch = context.options.get("in_branch", "")
+        self.in_call = context.options.get("in_call", "")
 
     def advise(self, observation):
         self.call_count += 1
+        exec(self.in_call)
         exec(self.in_branch if os.getpid() != self.pid else "")
         return {"peers": [self.call_count, *draw_values(self.generators)]}
 """
@@ -111,3 +114,75 @@ def test_command_cannot_branch(tmp_path):
     keys = create_command("""print('{"ready": true, "can_branch": true}')""", is_ready=False)
     with closing(GuardGroup(tmp_path, **keys).advisor) as advisor:
         assert not advisor.source.can_branch
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "self.file = open(__file__)",
+        "self.directory = tempfile.TemporaryDirectory()",
+        "import mmap; self.memory = mmap.mmap(-1, 8)",
+    ],
+)
+def test_advisor_cannot_branch_after_a_call_that_creates_shared_state(tmp_path, statement):
+    group = start_group(tmp_path, options={"in_call": statement})
+    with closing(group.advisor):
+        assert group.advisor.source.can_branch
+        list_next_peers(group)
+        assert not group.advisor.source.can_branch
+        assert list_next_peers(group)[0][0] == 3
+
+
+def test_failing_branch_runs_no_exit_handler(tmp_path):
+    options = {"in_setup": "import atexit; atexit.register(print, 'exit' + ' handler')"}
+    group = start_group(tmp_path, options=options | {"in_branch": "1 / 0"})
+    with closing(group.advisor):
+        assert run_branch(group, tmp_path / "branch", 5) == [[], "crashed"]
+        assert "exit handler" not in (tmp_path / "advisor/stderr.log").read_text()
+
+
+@pytest.mark.usefixtures("mechanisms")
+def test_branch_leaves_no_file_or_process_to_the_original(tmp_path):
+    options = {
+        "in_branch": "tempfile.mkstemp(dir=tempfile.mkdtemp()); os.fork() or time.sleep(600)",
+        "in_call": "assert os.getpid() != self.pid or len(os.listdir(os.environ['TMPDIR'])) == 1",
+    }
+    group = start_group(tmp_path, options=options)
+    with closing(group.advisor):
+        process = group.advisor.source.process
+        original_processes = process.session.list_processes()
+        assert run_branch(group, tmp_path / "branch", 5)[1] == "ok"
+        assert list_next_peers(group)[0][0] == 1 and group.advisor.source.can_branch
+        wait_until(lambda: process.session.list_processes() == original_processes)
+
+
+def test_branch_has_a_memory_limit_of_its_own(tmp_path):
+    options = {
+        "in_setup": "self.weights = numpy.ones(240 << 20, 'u1')",
+        "in_branch": "self.weights[::4096] += 1; time.sleep(0.3)",
+    }
+    group = start_group(tmp_path, options=options, max_memory_bytes=400 << 20)
+    with closing(group.advisor):
+        assert run_branch(group, tmp_path / "branch", 5)[1] == "ok"
+        assert list_next_peers(group)[0][0] == 1
+
+
+@pytest.mark.parametrize(
+    ("statement", "expected"),
+    [
+        ("1 / 0", "exited with status 1: 'ZeroDivisionError"),
+        ("os.kill(os.getpid(), 9)", "exited with signal 9"),
+        (
+            "os.fork(); os.fork(); self.weights = numpy.ones(120 << 20, 'u1'); time.sleep(600)",
+            "exceeded advisor.max_memory_bytes",
+        ),
+    ],
+    ids=["exception", "signal", "memory"],
+)
+def test_failed_branch_names_its_cause_and_ends_alone(tmp_path, statement, expected):
+    require_mechanisms("namespaces")
+    group = start_group(tmp_path, options={"in_branch": statement}, max_memory_bytes=400 << 20)
+    with closing(group.advisor):
+        assert run_branch(group, tmp_path / "branch", 5) == [[], "crashed"]
+        assert list_next_peers(group)[0][0] == 1
+    assert read_status(tmp_path / "branch")["message"].startswith(f"the advisor's copy {expected}")

@@ -17,6 +17,7 @@ from typing import Any, Literal, NamedTuple
 from gact.advisors.answers import Answer
 from gact.advisors.context import AdvisorContext
 from gact.advisors.hosting.batching.session import BatchSession
+from gact.advisors.hosting.call_timer import WARM_UP_CALL_COUNT
 from gact.advisors.hosting.command_session import CommandSession
 from gact.advisors.hosting.external import ExternalAdvisor
 from gact.advisors.hosting.latency import LatencyModel
@@ -55,6 +56,8 @@ class BlockingCaller:
         self._is_measured = spec.latency == "measured"
         self._has_trial_latency = mode == "sim" and getattr(spec.latency, "trial_digest", None)
         self._mode = mode
+        self._own_times_s: list[float] = []
+        self._sample_limit_s = inf  # see `collect_own_times`
         self._previous_call_s = self._busy_until_s = 0.0  # virtual; see `_reject_late_answer`
         self._context = context
         self._tracker = tracker
@@ -84,7 +87,7 @@ class BlockingCaller:
             return answer
         modelled_us = 0 if self._is_measured else self._latency.draw_latency_us()
         deadline_s = self._context.policy.advice_deadline_ms / 1000
-        limit_s = inf
+        limit_s = self._sample_limit_s
         if self._has_trial_latency and modelled_us <= 1e6 * deadline_s:
             # A call waits for at most one other, so two shorter ones meet the deadline.
             limit_s = min(deadline_s, max(deadline_s / 2, _GRID_CELL_FACTOR * modelled_us / 1e6))
@@ -95,11 +98,25 @@ class BlockingCaller:
         self._tracker.count_response(duration_s)
         real_us = int(duration_s * 1e6) if self._is_measured or self._mode != "sim" else 0
         answer.latency_us = max(modelled_us, real_us)
-        is_suspect = duration_s > limit_s and self.status.state == "ok"
-        if is_suspect and (own_s := self.session.measure_own_time_s()) > limit_s:
+        if self.status.state == "ok" and self._sample_limit_s < inf:
+            if self.status.call_count > WARM_UP_CALL_COUNT:
+                self._own_times_s.append(self.session.measure_own_time_s())
+        elif (
+            self.status.state == "ok"
+            and duration_s > limit_s
+            and (own_s := self.session.measure_lone_time_s()) > limit_s
+        ):
             self._reject_late_answer(answer, own_s, deadline_s)
         self._previous_call_s = observation.time_us / 1e6
         return answer
+
+    def collect_own_times(self, limit_s: float) -> list[float]:
+        """Return a list that gets the own time of each call that succeeds after the warm-up.
+
+        A replica that has restarted repeats its first calls if they exceed `limit_s`.
+        """
+        self._sample_limit_s = limit_s
+        return self._own_times_s
 
     def _reject_late_answer(self, answer: Answer, own_s: float, deadline_s: float) -> None:
         """Raise RunError if the call's hints would be late, since the simulation would apply them.

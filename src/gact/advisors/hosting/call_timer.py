@@ -5,26 +5,31 @@ journal/advisor-latency.md compares this with wall time, CPU time and repeated c
 
 import os
 import select
-import time
 from collections.abc import Callable
 from contextlib import suppress
 from math import inf
-from typing import NamedTuple
 
 import psutil
 
+from gact.advisors.hosting.worker_timer import (
+    TIME_PREFIX,
+    SchedulerTimes,
+    read_scheduler_times,
+    read_thread_clocks_s,
+)
+
 WARM_UP_CALL_COUNT = 4  # the first calls of a process, which may compile the model
 _MAX_POLL_INTERVAL_S = 0.05
+_MAX_REPORTED_S = 1e6
 _POLLS_PER_LIMIT = 16  # a suspension of the caller adds at most two intervals to the own time
 
 
-class SchedulerTimes(NamedTuple):
-    cpu_s: float = 0.0
-    run_queue_s: float = 0.0
-
-
 class CallTimer:
-    """Waits for an advisor's pipes. Until `start_call` sets a limit, it measures nothing."""
+    """Waits for an advisor's pipes. Until `start_call` sets a limit, it measures nothing.
+
+    It cannot see when an answer arrives while it waits for a core itself, so its result is a lower
+    bound. A Python worker also reports its own measurement, which can only raise the result.
+    """
 
     def __init__(self, list_process_ids: Callable[[], list[int]]) -> None:
         self._list_process_ids = list_process_ids
@@ -33,6 +38,7 @@ class CallTimer:
         self._start_system_s = 0.0
         self._limit_s = inf
         self._waiting_s = 0.0  # in which the advisor had no output ready
+        self._suspended_s = self._reported_s = 0.0
         self._empty_poll_times_s: tuple[float, float] | None = None  # if the latest had no event
         self._start_times: dict[str, SchedulerTimes] = {}
 
@@ -42,6 +48,7 @@ class CallTimer:
 
     def start_call(self, limit_s: float) -> None:
         self._limit_s, self._waiting_s, self._empty_poll_times_s = limit_s, 0.0, None
+        self._suspended_s = self._reported_s = 0.0
         if limit_s < inf:
             self._start_times = self._read_thread_times()
             self._start_system_s = self._read_excluded_system_s()
@@ -50,28 +57,42 @@ class CallTimer:
         if self._limit_s == inf:
             return dict(poller.poll(1000 * _MAX_POLL_INTERVAL_S))
         interval_s = min(_MAX_POLL_INTERVAL_S, self._limit_s / _POLLS_PER_LIMIT)
-        start_queue_s, start_s = self._empty_poll_times_s or _read_caller_times_s()
+        start_queue_s, start_s = self._empty_poll_times_s or read_thread_clocks_s()
         events = dict(poller.poll(1000 * interval_s))
-        end_queue_s, end_s = times_s = _read_caller_times_s()
+        end_queue_s, end_s = times_s = read_thread_clocks_s()
         queue_s = min(end_queue_s - start_queue_s, end_s - start_s)
-        self._waiting_s += min(end_s - start_s - queue_s, 2 * interval_s)  # else it was suspended
+        blocked_s = end_s - start_s - queue_s
+        self._waiting_s += min(blocked_s, 2 * interval_s)
+        self._suspended_s += max(0, blocked_s - 2 * interval_s)
         if not events:  # the advisor had no output while this thread waited for a core either
             self._waiting_s += queue_s
         self._empty_poll_times_s = None if events else times_s
         return events
 
+    def read_time_line(self, line: bytes) -> bool:
+        """Return whether `line` is a Python worker's report of the current call's time."""
+        if line.startswith(TIME_PREFIX):
+            with suppress(ValueError):
+                self._reported_s = min(max(0, float(line[len(TIME_PREFIX) :])), _MAX_REPORTED_S)
+                return True
+        return False
+
     def measure_own_time_s(self) -> float:
-        """Return the latest call's own time, or an upper bound within its limit."""
-        if self._waiting_s <= self._limit_s:
-            return self._waiting_s
-        self._process_ids = None
-        max_cpu_s = queue_s = 0.0
+        """Return the latest call's own time, or 0 if it had no limit."""
+        if self._limit_s == inf:
+            return 0.0
+        if max(self._waiting_s, self._reported_s) > self._limit_s:
+            self._process_ids = None  # a new process may have waited for a core
+        max_cpu_s, queue_times_s = 0.0, []
         for thread, times in self._read_thread_times().items():
             start = self._start_times.get(thread, SchedulerTimes())
             max_cpu_s = max(max_cpu_s, times.cpu_s - start.cpu_s)
-            queue_s += times.run_queue_s - start.run_queue_s
-        # Threads may wait for cores concurrently, so the difference is only a lower bound.
-        own_s = min(self._waiting_s, max(self._waiting_s - queue_s, max_cpu_s))
+            queue_times_s.append(times.run_queue_s - start.run_queue_s)
+        # Threads may wait for cores concurrently, so each difference is only a lower bound.
+        observed_s = min(self._waiting_s, max(self._waiting_s - sum(queue_times_s), max_cpu_s))
+        # The reporting thread is the first, or in a branch the first after its idle original.
+        other_queue_s = sum(queue_times_s[1 + self._is_branch :])
+        own_s = max(observed_s, self._reported_s - self._suspended_s - other_queue_s)
         return own_s - max(0, self._read_excluded_system_s() - self._start_system_s)
 
     def _read_excluded_system_s(self) -> float:
@@ -89,18 +110,4 @@ class CallTimer:
             with suppress(OSError):  # it has exited
                 names = os.listdir(f"/proc/{process_id}/task")
                 threads += [f"{process_id}/task/{name}" for name in names]
-        return {thread: _read_scheduler_times(thread) for thread in threads}
-
-
-def _read_caller_times_s() -> tuple[float, float]:
-    return _read_scheduler_times("thread-self").run_queue_s, time.monotonic()
-
-
-def _read_scheduler_times(thread: str) -> SchedulerTimes:
-    """`thread` is a directory in /proc. Return zeros if it has exited, or has no statistics."""
-    try:
-        with open(f"/proc/{thread}/schedstat", "rb", 0) as file:
-            cpu_ns, run_queue_ns, _ = file.read().split()
-    except OSError:
-        return SchedulerTimes()
-    return SchedulerTimes(int(cpu_ns) / 1e9, int(run_queue_ns) / 1e9)
+        return {thread: read_scheduler_times(thread) for thread in threads}

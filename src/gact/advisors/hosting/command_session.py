@@ -1,8 +1,9 @@
 """The calls of one run to an advisor that speaks the command protocol."""
 
+import re
 from collections import deque
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from collections.abc import Callable, Collection, Iterator
+from contextlib import contextmanager
 from math import inf
 from typing import NamedTuple
 
@@ -15,6 +16,7 @@ from gact.advisors.hosting.call_timer import WARM_UP_CALL_COUNT
 from gact.advisors.hosting.encoding import encode_observation
 from gact.advisors.hosting.external import ExternalAdvisor
 from gact.advisors.hosting.messages import Output
+from gact.advisors.hosting.protocol import BranchRequest
 from gact.advisors.observation import Observation
 from gact.advisors.status import AdvisorCopyError, StatusTracker
 from gact.crypto.hashing import hash_bytes
@@ -23,7 +25,8 @@ from gact.spec.advisor import AdvisorSpec
 from gact.system import Stopwatch
 
 _RETAINED_CALL_COUNT = 1024
-_BRANCH_END_TIMEOUT_S = 1.0  # after which its processes are killed
+_RESUME_ERROR = "the run is void, because its advisor did not resume after a fork"
+_EXIT_LINE = re.compile(worker_branches.EXIT_PREFIX + rb"(-?\d{1,3})")
 
 
 class PastCall(NamedTuple):
@@ -53,9 +56,8 @@ class CommandSession:
         timeout_s: float,
     ) -> None:
         self._process = process
-        self.can_branch = spec.kind == "python" and spec.is_isolated and process.ready.can_branch
+        self._can_branch = spec.kind == "python" and spec.is_isolated and process.ready.can_branch
         self._is_branch = False  # this process is a fork, and the advisor belongs to its parent
-        self._own_processes: set[psutil.Process] = set()  # since the first branch
         self._tracker = tracker
         self._timeout_s = timeout_s
         self._deadline_ms = context.policy.advice_deadline_ms
@@ -67,6 +69,15 @@ class CommandSession:
     @property
     def is_running(self) -> bool:
         return self._process.is_running
+
+    @property
+    def can_branch(self) -> bool:
+        """Ask the worker, since a call may have started a thread or opened a file."""
+        if self._can_branch and self.is_running:
+            replies = worker_branches.PROBE_REPLIES
+            reply = self._exchange_lines(worker_branches.PROBE_LINE, replies.values())
+            self._can_branch = reply != replies[False]
+        return self._can_branch
 
     def start_call(self, observation: Observation, limit_s: float) -> None:
         self._call_id += 1
@@ -82,6 +93,8 @@ class CommandSession:
     def measure_own_time_s(self) -> float:
         """See `CallTimer.measure_own_time_s`. It is 0 for a call that warms the model up."""
         return self._process.timer.measure_own_time_s()
+
+    measure_lone_time_s = measure_own_time_s
 
     def save_state(self) -> list[PastCall]:
         return list(self.history or ())
@@ -107,9 +120,8 @@ class CommandSession:
             return None
         if self.history:
             self.history[-1] = self.history[-1].add_line(line)
-        if self._is_branch and line == worker_branches.EXIT_LINE:
-            self._tracker.report_failure("crashed", "the advisor's copy exited in a fork")
-            self.interrupt_call()
+        if self._is_branch and (match := _EXIT_LINE.fullmatch(line)):
+            self._process.report_branch_exit(int(match[1]))
             return None
         answer = messages.decode_answer(line)
         if answer is None or not 0 <= answer.call_id <= self._call_id:
@@ -145,25 +157,30 @@ class CommandSession:
         if not self.is_running:
             yield enter_branch
             return
-        self._own_processes = self._own_processes or set(self._process.list_processes())
-        self._process.send_message(worker_branches.START_PREFIX + b"%d\n" % seed)
-        self._process.wait_until_read()
+        self._send_branch_request("begin")
+        start_line = worker_branches.START_PREFIX + b"%d" % seed
+        self._exchange_lines(start_line, [worker_branches.STARTED_LINE])
         yield enter_branch
-        self._end_branch()
+        self._send_branch_request("end")
+        # The branch may have read part of a line.
+        self._exchange_lines(b"\n" + worker_branches.END_LINE, [worker_branches.RESUMED_LINE])
+        if not self.is_running:
+            raise RunError(_RESUME_ERROR)
 
-    def _end_branch(self) -> None:
-        """The branch may have read or written part of a line, and may hang."""
-        stopwatch, end_s = Stopwatch(), 0.0
-        while self.is_running and end_s < self._timeout_s + _BRANCH_END_TIMEOUT_S:
-            end_s += _BRANCH_END_TIMEOUT_S
-            self._process.send_message(b"\n" + worker_branches.END_LINE + b"\n")
-            while line := self._process.read_line(stopwatch, end_s):
-                if line == worker_branches.RESUMED_LINE:
-                    return
-            for process in set(self._process.list_processes()) - self._own_processes:
-                with suppress(psutil.Error):
-                    process.kill()
-        raise RunError("the run is void, because its advisor did not resume after a fork")
+    def _send_branch_request(self, request: BranchRequest) -> None:
+        if not self._process.send_branch_request(request):
+            raise RunError(_RESUME_ERROR)
+
+    def _exchange_lines(self, line: bytes, replies: Collection[bytes]) -> bytes | None:
+        """Return one of `replies`, or None if the advisor has ended. Drop a branch's output."""
+        stopwatch, timeout_s = Stopwatch(), max(self._timeout_s, messages.RESPONSE_TIMEOUT_S)
+        self._process.send_message(line + b"\n")
+        while reply := self._process.read_line(stopwatch, timeout_s):
+            if reply in replies:
+                return reply
+        if self.is_running:  # a late reply would be an answer of the run
+            raise RunError(_RESUME_ERROR)
+        return None
 
 
 def describe_hang(timeout_s: float) -> str:

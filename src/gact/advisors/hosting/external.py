@@ -4,7 +4,6 @@ import fcntl
 import os
 import select
 import termios
-import time
 from codecs import BOM_UTF8
 from contextlib import ExitStack, closing
 from functools import partial
@@ -22,6 +21,7 @@ from gact.advisors.hosting.gpus import VISIBLE_GPUS_VARIABLE, select_gpus
 from gact.advisors.hosting.messages import MAX_LINE_BYTES, PROTOCOL_EDIT, Ready, decode_ready
 from gact.advisors.hosting.pinned import PinnedAdvisor, create_temporary_directory
 from gact.advisors.hosting.process import AdvisorProcess
+from gact.advisors.hosting.protocol import BranchRequest
 from gact.advisors.hosting.start_failures import describe_start_failure
 from gact.advisors.hosting.worker_calls import REPLICA_VARIABLE
 from gact.advisors.status import STDERR_FILE, AdvisorProtocolError, AdvisorStartError, StatusTracker
@@ -32,7 +32,6 @@ from gact.system import Stopwatch
 
 _READ_BYTES = 1 << 16
 _EXIT_TIMEOUT_S = 5.0
-_READ_TIMEOUT_S = 30.0
 _PROBE_TIMEOUT_S = 1.0
 _MAX_BANNER_BYTES = 1 << 20
 _MAX_VERSION_LENGTH = 256
@@ -53,7 +52,7 @@ class ExternalAdvisor:
         """Return when the advisor's setup has finished, or raise GactError."""
         spec, copy_root = pinned.spec, pinned.root
         self.is_running = True
-        self._tracker = tracker
+        self._tracker, self._is_python = tracker, spec.kind == "python"
         self._has_started = self._is_closed = False
         self._next_message = b""  # it waits until the advisor has read the previous one
         self._unsent = memoryview(b"")
@@ -96,19 +95,10 @@ class ExternalAdvisor:
         self._next_message = message
         self._write_input()
 
-    def wait_until_read(self) -> None:
-        """Return once the advisor has read the latest message, or has failed to in time."""
-        stopwatch = Stopwatch()
-        while self._next_message or self._has_unread_input():
-            if not self.is_running or stopwatch.read_elapsed_s() > _READ_TIMEOUT_S:
-                return
-            self._write_input()
-            time.sleep(0.001)
-
     def read_line(self, stopwatch: Stopwatch, timeout_s: float) -> bytes | None:
         """Return the next line that is not blank, or None after the timeout or a failure.
 
-        Longer lines are split at MAX_LINE_BYTES.
+        Longer lines are split at MAX_LINE_BYTES. `timer` takes a Python worker's time reports.
         """
         while True:
             end = self._output.find(b"\n", self._scanned_bytes, MAX_LINE_BYTES + 1)
@@ -118,7 +108,8 @@ class ExternalAdvisor:
                     return None
                 continue
             line = self._take_bytes(MAX_LINE_BYTES if end < 0 else end + 1)
-            if line := line.removeprefix(BOM_UTF8).strip():
+            line = line.removeprefix(BOM_UTF8).strip()
+            if line and not (self._is_python and self.timer.read_time_line(line)):
                 return line
 
     def read_bytes(self, count: int, stopwatch: Stopwatch, timeout_s: float) -> bytes | None:
@@ -126,6 +117,13 @@ class ExternalAdvisor:
             if not self._read_output(stopwatch, timeout_s):
                 return None
         return self._take_bytes(count)
+
+    def send_branch_request(self, request: BranchRequest) -> bool:
+        """Return whether the supervisor has carried it out."""
+        return self._process.send_branch_request(request) is not None
+
+    def report_branch_exit(self, exit_status: int) -> None:
+        self._report_failure("crashed", self._process.describe_branch_end(exit_status))
 
     def list_processes(self) -> list[psutil.Process]:
         return self._process.list_descendants()

@@ -18,12 +18,18 @@ from gact.advisors.hosting.protocol import (
     MAX_MESSAGE_BYTES,
     UNSHARE_ARGV,
     AdvisorExit,
+    BranchReply,
+    BranchRequest,
     Command,
 )
 from gact.advisors.status import SUPERVISOR_NAME, describe_exit
-from gact.system import read_last_line
+from gact.system import Stopwatch, read_last_line
 
 _STOP_TIMEOUT_S = 20.0
+_POLL_INTERVAL_S = 0.05
+_MESSAGE_DECODER: msgspec.msgpack.Decoder[AdvisorExit | BranchReply] = msgspec.msgpack.Decoder(
+    AdvisorExit | BranchReply
+)
 
 
 class AdvisorProcess:
@@ -85,11 +91,24 @@ class AdvisorProcess:
     def wait_for_exit(self, timeout_s: float) -> bool:
         """Close the advisor's standard input, and return whether it has ended in time."""
         self._input.close()
-        poller = select.poll()
-        poller.register(self._connection, select.POLLIN)
-        if not self._has_ended and poller.poll(timeout_s * 1000):
-            self._receive_exit()
+        while not self._has_ended and self._receive_message(timeout_s):
+            pass  # a killed fork has left its reply unread
         return self._has_ended
+
+    def send_branch_request(self, request: BranchRequest) -> BranchReply | None:
+        """Return None if the advisor has ended, or the supervisor does not reply in time."""
+        stopwatch = Stopwatch()
+        with suppress(ConnectionError):
+            self._connection.send(msgspec.msgpack.encode(request))
+        while not self._has_ended and stopwatch.read_elapsed_s() <= _STOP_TIMEOUT_S:
+            if (reply := self._receive_message(_POLL_INTERVAL_S)) and reply.request == request:
+                return reply
+        return None
+
+    def describe_branch_end(self, exit_status: int) -> str:
+        reply = self.send_branch_request("query")  # the supervisor first copies the log
+        cause = (reply and reply.cause) or describe_exit(exit_status, self._log_path)
+        return f"the advisor's copy {cause}"
 
     def describe_end(self, has_started: bool) -> str:
         if self._exit is not None:
@@ -111,8 +130,16 @@ class AdvisorProcess:
         finally:
             self._resources.close()
 
-    def _receive_exit(self) -> None:
+    def _receive_message(self, timeout_s: float) -> BranchReply | None:
+        """Return None after the timeout, or once the advisor has ended."""
+        poller = select.poll()
+        poller.register(self._connection, select.POLLIN)
+        if not poller.poll(timeout_s * 1000):
+            return None
         with suppress(ConnectionError):
             if data := self._connection.recv(MAX_MESSAGE_BYTES):
-                self._exit = msgspec.msgpack.decode(data, type=AdvisorExit)
+                if isinstance(message := _MESSAGE_DECODER.decode(data), BranchReply):
+                    return message
+                self._exit = message
         self._has_ended = True
+        return None

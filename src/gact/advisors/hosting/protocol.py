@@ -1,5 +1,7 @@
 """The messages between gact and the supervisor of an advisor's processes."""
 
+from typing import Literal
+
 from msgspec import Struct
 
 from gact.evidence.advisor_status import SandboxMechanism
@@ -37,8 +39,17 @@ class Command(Struct, frozen=True, kw_only=True):
     shared_core_count: int = 0  # the cores of the host, if live nodes run on them
 
 
-class AdvisorExit(Struct, frozen=True):
-    """The supervisor's only message."""
+BranchRequest = Literal["begin", "query", "end"]
+"""The processes that start between "begin" and "end" are a branch; see `worker_branches`."""
+
+
+class BranchReply(Struct, frozen=True, tag=True):
+    request: BranchRequest
+    cause: str  # if the supervisor ended the branch for a limit
+
+
+class AdvisorExit(Struct, frozen=True, tag=True):
+    """The supervisor's last message."""
 
     status: int = 0
     cause: str = ""  # if the supervisor ended the advisor, or could not start it

@@ -35,12 +35,13 @@ class AnswerSource(Struct):
 
     @property
     def can_branch(self) -> bool:
+        """Whether a fork that starts now can continue it in a branch."""
         return self.process is None or self.process.session.can_branch
 
     @property
     def can_copy(self) -> bool:
         """Whether a fork can continue it: in a branch, or in a new process."""
-        return self.process is None or self.can_branch or self.process.can_save
+        return self.process is None or self.process.can_save or self.can_branch
 
     def open_branch(self, seed: int) -> AbstractContextManager[Callable[[], None] | None]:
         """See `BlockingCaller.open_branch`. A fork itself copies a built-in advisor."""

@@ -1,18 +1,20 @@
 """The parent of an advisor's processes: `python -m gact.advisors.hosting.supervisor SOCKET`.
 
-Standard input has the command. The socket brings the advisor's two pipes. When it closes, however
-gact ended, the supervisor ends all its descendants.
+Standard input has the command. The socket brings the advisor's two pipes, and then requests about
+branches. When it closes, however gact ended, the supervisor ends all its descendants.
 """
 
 import ctypes
 import os
 import pickle
 import select
+import shutil
 import signal
 import socket
 import subprocess
 import sys
 import time
+from collections.abc import Iterable
 from contextlib import closing, suppress
 from functools import partial
 
@@ -21,14 +23,18 @@ import psutil
 
 from gact.advisors.hosting.cpu_limit import CpuLimit
 from gact.advisors.hosting.protocol import (
+    MAX_MESSAGE_BYTES,
     MAX_SCRATCH_FILE_COUNT,
     AdvisorExit,
+    BranchReply,
+    BranchRequest,
     Command,
     SandboxPolicy,
 )
 
 _PR_SET_CHILD_SUBREAPER = 36
 _CHECK_INTERVAL_S = 0.05
+_KILL_INTERVAL_S = 0.001
 _MAX_PROCESS_COUNT = 256
 _READ_BYTES = 1 << 20  # the largest capacity of a pipe
 _LOG_TAIL_BYTES = 1 << 14
@@ -56,6 +62,45 @@ class _BoundedLog:
         if (omitted_bytes := -self._remaining_bytes - len(self._tail)) > 0:
             os.write(2, b"\n[%d bytes omitted: advisor.max_log_bytes]\n" % omitted_bytes)
         os.write(2, self._tail)
+
+
+class _Sandbox:
+    """Enforces the limits. A branch has its own, and leaves no process or file behind."""
+
+    def __init__(self, policy: SandboxPolicy) -> None:
+        self._policy = policy
+        self._originals: set[psutil.Process] = set()  # empty outside a branch
+        self._cause = ""
+
+    def handle_request(self, request: BranchRequest) -> BranchReply:
+        if request == "begin":
+            self._originals, self._cause = set(_list_descendants()), ""
+        elif request == "end":
+            self._discard_branch()
+            self._originals = set()
+        return BranchReply(request, self._cause)
+
+    def enforce_limits(self, cpu_limit: CpuLimit | None) -> str:
+        """End a branch that exceeds a limit. Return the limit that the original exceeds, if any."""
+        if not self._originals:
+            return _find_exceeded_limit(self._policy, _list_descendants(), cpu_limit)
+        if cause := _find_exceeded_limit(self._policy, self._list_processes()):
+            self._cause = self._cause or cause
+            self._discard_branch()
+        return _find_exceeded_memory(self._policy, list(self._originals))
+
+    def _list_processes(self) -> list[psutil.Process]:
+        return [process for process in _list_descendants() if process not in self._originals]
+
+    def _discard_branch(self) -> None:
+        """An advisor branches only if it has no scratch files, so they are all the branch's."""
+        # A killed process can still complete a read from the pipe that the original uses next.
+        while processes := list(filter(_has_threads, self._list_processes())):
+            _kill_processes(processes)
+            time.sleep(_KILL_INTERVAL_S)
+        for entry in list(os.scandir(self._policy.scratch_directory)):
+            with suppress(OSError):
+                (shutil.rmtree if entry.is_dir(follow_symlinks=False) else os.unlink)(entry.path)
 
 
 def supervise_advisor(command: Command, connection: socket.socket) -> AdvisorExit:
@@ -101,7 +146,7 @@ def _monitor_child(
     log: _BoundedLog,
 ) -> AdvisorExit:
     descriptors = [connection.fileno(), log.read_descriptor]
-    policy, check_s = command.policy, 0.0
+    sandbox, check_s = command.policy and _Sandbox(command.policy), 0.0
     cpu_limit = CpuLimit(command.shared_core_count) if command.shared_core_count else None
     while True:
         ready = select.select(descriptors, [], [], _CHECK_INTERVAL_S)[0]
@@ -110,21 +155,29 @@ def _monitor_child(
             if result[0] == child_pid:
                 return AdvisorExit(status=os.waitstatus_to_exitcode(result[1]))
         if connection.fileno() in ready:
-            return AdvisorExit(cause="was stopped")
-        if policy is not None and time.monotonic() >= check_s:
-            if cause := _find_exceeded_limit(policy, cpu_limit):
+            if not (sandbox and (data := connection.recv(MAX_MESSAGE_BYTES))):
+                return AdvisorExit(cause="was stopped")
+            reply = sandbox.handle_request(msgspec.msgpack.decode(data))
+            connection.send(msgspec.msgpack.encode(reply))
+        if sandbox and time.monotonic() >= check_s:
+            if cause := sandbox.enforce_limits(cpu_limit):
                 return AdvisorExit(cause=cause)
             check_s = time.monotonic() + _CHECK_INTERVAL_S
 
 
-def _find_exceeded_limit(policy: SandboxPolicy, cpu_limit: CpuLimit | None = None) -> str:
-    processes = _list_descendants()
+def _find_exceeded_limit(
+    policy: SandboxPolicy, processes: list[psutil.Process], cpu_limit: CpuLimit | None = None
+) -> str:
     if len(processes) > _MAX_PROCESS_COUNT:
         return f"exceeded the limit of {_MAX_PROCESS_COUNT} processes"
     if cpu_limit is not None and (cause := cpu_limit.enforce_limit(processes)):
         return cause
     if not policy.has_namespaces and _is_scratch_full(policy):
         return f"exceeded advisor.max_scratch_bytes = {policy.max_scratch_bytes}"
+    return _find_exceeded_memory(policy, processes)
+
+
+def _find_exceeded_memory(policy: SandboxPolicy, processes: list[psutil.Process]) -> str:
     # The resident size is cheap to read; the proportional size counts a shared page only once.
     for attribute, field in (("memory_info", "rss"), ("memory_full_info", "pss")):
         total_bytes = 0
@@ -159,12 +212,23 @@ def _list_descendants() -> list[psutil.Process]:
     return psutil.Process().children(recursive=True)
 
 
-def _kill_descendants() -> bool:
-    """Return whether there was one. Reaping adds their CPU time to that of the run."""
-    processes = _list_descendants()
+def _has_threads(process: psutil.Process) -> bool:
+    """A process whose first thread has exited counts as a zombie while the others run."""
+    with suppress(psutil.NoSuchProcess):
+        return process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1
+    return False
+
+
+def _kill_processes(processes: Iterable[psutil.Process]) -> None:
     for process in processes:
         with suppress(psutil.NoSuchProcess):
             process.kill()
+
+
+def _kill_descendants() -> bool:
+    """Return whether there was one. Reaping adds their CPU time to that of the run."""
+    processes = _list_descendants()
+    _kill_processes(processes)
     for process in processes:  # a parent precedes its children
         with suppress(ChildProcessError):
             os.waitpid(process.pid, 0)

@@ -9,16 +9,22 @@ import gc
 import os
 import random
 import sys
-from collections.abc import Iterable
-from typing import Any, BinaryIO
+import traceback
+from collections.abc import Callable, Iterable
+from pathlib import Path
+from typing import Any, BinaryIO, NoReturn
 
 from gact.advisors.hosting.startup.sitecustomize import COUNTER_VARIABLE, seed_generators
 
+# The host's lines
+PROBE_LINE = b"can branch?"
 START_PREFIX = b"branch "  # and the seed
-END_LINE = b"end branch"  # outside a branch, it is ignored
-EXIT_LINE = b"branch exited"  # before it was ended
+END_LINE = b"end branch"  # it follows the end of the branch's processes
+# The original's lines
+PROBE_REPLIES = {True: b"can branch", False: b"cannot branch"}
+STARTED_LINE = b"branch started"
+EXIT_PREFIX = b"branch exited "  # and the exit status
 RESUMED_LINE = b"resumed"
-_END_STATUS = 77
 
 
 def list_descriptors() -> set[str]:
@@ -26,40 +32,52 @@ def list_descriptors() -> set[str]:
 
 
 def can_fork(initial_descriptors: set[str]) -> bool:
-    """A copy would lack other threads, and would share processes, open files and scratch files."""
-    counter_path = os.environ[COUNTER_VARIABLE]
+    """A copy would lack other threads, and would share processes, files and shared memory."""
+    counter_path = Path(os.environ[COUNTER_VARIABLE])
     try:
         os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
     except ChildProcessError:
+        mappings = Path("/proc/self/maps").read_bytes()
         return (
             len(os.listdir("/proc/self/task")) == 1
             and list_descriptors() <= initial_descriptors
-            and os.listdir(os.path.dirname(counter_path)) == [os.path.basename(counter_path)]
+            and list(counter_path.parent.iterdir()) == [counter_path]
+            and not (b" rw-s " in mappings or b" rwxs " in mappings)
         )
     return False
 
 
-def fork_branch(seed: int, can_copy: bool, source: BinaryIO, output: BinaryIO) -> bool:
-    """Return True in the branch, and False in the original once the host has ended the branch."""
+def run_branch(seed: int, serve: Callable[[], None], source: BinaryIO, output: BinaryIO) -> None:
+    """Call `serve` in a branch, and return in the original once the host has ended the branch."""
     random_state = random.getstate()  # a fork seeds it from the system
+    counter_path = Path(os.environ[COUNTER_VARIABLE])
+    counter = counter_path.read_bytes()
     if (pid := os.fork()) == 0:
-        if not can_copy:
-            sys.exit("a fork cannot copy an advisor that has threads, processes or files")
+        _serve_branch(seed, random_state, serve)
+    write_line(output, STARTED_LINE)
+    exit_status = os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1])
+    write_line(output, b"\n" + EXIT_PREFIX + b"%d" % exit_status)
+    next(line for line in source if line.strip() == END_LINE)
+    counter_path.write_bytes(counter)  # the supervisor has emptied the scratch directory
+    write_line(output, RESUMED_LINE)
+
+
+def write_line(output: BinaryIO, line: bytes) -> None:
+    output.write(line + b"\n")
+    output.flush()
+
+
+def _serve_branch(seed: int, random_state: Any, serve: Callable[[], None]) -> NoReturn:
+    """It never unwinds the stack or runs exit handlers, which belong to the original."""
+    try:
         random.setstate(random_state)
         reseed_objects(gc.get_objects(), seed)
         seed_generators(seed)
-        return True
-    if os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1]) != _END_STATUS:
-        output.write(b"\n" + EXIT_LINE + b"\n")
-        output.flush()
-        next(line for line in source if line.strip() == END_LINE)
-    output.write(b"\n" + RESUMED_LINE + b"\n")
-    output.flush()
-    return False
-
-
-def end_branch() -> None:
-    os._exit(_END_STATUS)
+        serve()
+    except BaseException:
+        traceback.print_exc()
+    finally:
+        os._exit(1)
 
 
 def reseed_objects(objects: Iterable[object], seed: int) -> None:

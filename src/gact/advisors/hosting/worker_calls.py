@@ -6,6 +6,7 @@ import gc
 import json
 import os
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from typing import Any, BinaryIO
 
@@ -13,6 +14,7 @@ from gact.advisors.api import BatchAdvisor, Record
 from gact.advisors.conversion import decode_context, decode_json, encode_answer, wrap_observation
 from gact.advisors.hosting import worker_branches as branches
 from gact.advisors.hosting.startup.sitecustomize import seed_generators
+from gact.advisors.hosting.worker_timer import encode_time_line, read_thread_clocks_s
 
 REPLICA_VARIABLE = "GACT_ADVISOR_REPLICA"
 
@@ -24,18 +26,22 @@ def serve_advisor(load_class: Callable[[], Any], source: BinaryIO, output: Binar
     if isinstance(advisor_class, type) and issubclass(advisor_class, BatchAdvisor):
         _serve_replica(advisor_class, context.options, source, output)
         return
-    advisor, is_branch = advisor_class(), False
+    advisor = advisor_class()
     advisor.setup(context)
     _write_ready(output, advisor, can_branch=branches.can_fork(descriptors))
+    _serve_calls(advisor, descriptors, source, output)
+
+
+def _serve_calls(advisor: Any, descriptors: set[str], source: BinaryIO, output: BinaryIO) -> None:
     for line in source:
-        if line.startswith(branches.START_PREFIX):
-            seed, can_copy = int(line.split()[1]), branches.can_fork(descriptors)
-            is_branch = branches.fork_branch(seed, can_copy, source, output)
+        if line.startswith(branches.PROBE_LINE):
+            branches.write_line(output, branches.PROBE_REPLIES[branches.can_fork(descriptors)])
+        elif line.startswith(branches.START_PREFIX):
+            serve = partial(_serve_calls, advisor, descriptors, source, output)
+            branches.run_branch(int(line.split()[1]), serve, source, output)
         elif line.startswith(b"{"):
-            output.write(_answer_call(advisor, line) + b"\n")
-            output.flush()
-        elif is_branch:
-            branches.end_branch()
+            start_clocks_s, answer = read_thread_clocks_s(), _answer_call(advisor, line)
+            branches.write_line(output, encode_time_line(start_clocks_s) + answer)
 
 
 def _serve_replica(advisor_class: Any, options: Record, source: BinaryIO, output: BinaryIO) -> None:

@@ -34,7 +34,7 @@ class ModelInfo(NamedTuple):
 class Batch(NamedTuple):
     requests: list[Request]
     padded_size: int | None = None  # None: the one call may share a batch with other runs' calls
-    limit_s: float = inf  # of the own time, above which it is measured exactly
+    limit_s: float = inf  # of the own time, above which the batch is repeated; inf: it is not timed
 
 
 class BatchResult(NamedTuple):

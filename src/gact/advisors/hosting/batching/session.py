@@ -94,10 +94,11 @@ class BatchSession:
         return Output([line.replace(b"\n", b" ") for line in lines], ends_call=True)
 
     def measure_own_time_s(self) -> float:
-        """Return the latest call's own time without a batch, or an upper bound within its limit.
+        """Return the own time of the latest call's batch. See `CallTimer`."""
+        return self._result.own_s
 
-        If the batch's size or another run's call may be the cause, the call is repeated alone.
-        """
+    def measure_lone_time_s(self) -> float:
+        """Repeat the call alone if its batch's size or another run's call may have slowed it."""
         if self._result.is_always_slow and self._model.spec.max_batch_size != 1:
             self.compute_batch([self._request], 1)
         return self._result.own_s

@@ -19,6 +19,7 @@ from gact.advisors.api import Record
 from gact.advisors.conversion import decode_context, decode_json, encode_answer, wrap_observation
 from gact.advisors.hosting.startup.sitecustomize import seed_generators
 from gact.advisors.hosting.worker_branches import reseed_objects
+from gact.advisors.hosting.worker_timer import encode_time_line, read_thread_clocks_s
 
 CREATE, ADVISE, RESEED = range(3)
 Request = tuple[int, Any, bytes]  # one of the above; the context, observation or seed; the state
@@ -34,13 +35,15 @@ def serve_batches(advisor: Any, options: Record, source: BinaryIO, output: Binar
             batch_size, requests = pickle.load(source)
         except EOFError:
             return
+        start_clocks_s = read_thread_clocks_s()
         if requests[0][0] == ADVISE:
             replies = _advise_batch(advisor, requests, batch_size)
         else:
             replies = [(b"", _prepare_state(advisor, options, *item)) for item in requests]
         parts = [part for reply in replies for part in reply]
         header = {"cpu_s": time.process_time() - start_s, "sizes": list(map(len, parts))}
-        output.write(b"".join([json.dumps(header).encode(), b"\n", *parts]))
+        time_line = encode_time_line(start_clocks_s)
+        output.write(b"".join([time_line, json.dumps(header).encode(), b"\n", *parts]))
         output.flush()
 
 
