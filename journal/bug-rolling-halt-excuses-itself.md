@@ -22,5 +22,5 @@ about nine tenths.
 **Cost.** Fixed windows that someone has aligned with the seed's leader order now fail `progress`, where they were undecided.
 The promise covers them: at most f nodes are faulty at once.
 
-**Tests.** `test_deadline_of_a_rolling_restart_does_not_grow_with_the_halt`. The halt itself is open, in
-`tests/known_issues/test_rolling_restart.py`.
+**Tests.** `test_deadline_of_a_rolling_restart_does_not_grow_with_the_halt`. The halt itself
+[has its own fix](rolling-restart.md#notices-for-a-third-view), which `test_four_nodes_commit_while_one_restarts_every_1600_ms` shows.

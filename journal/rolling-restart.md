@@ -151,3 +151,43 @@ Live nodes on one busy host, against the simulator, at 20,000 commands/s with `g
 
 Every command of these runs was acknowledged. Ten further runs of the second case, with 31, 64 and 150 nodes, were invalid because other jobs saturated the host. They broke no
 promise, but those with 150 nodes committed almost nothing.
+
+## Notices for a third view
+
+Four nodes on `wan`, restarted every 1.6 s, committed [nothing at all](bug-rolling-halt-excuses-itself.md). Node Z abstains in its second view h while node A is
+down, so h lacks a quorum, and one notice cannot end it. A returns before any timer fires, and its notice ends h. But A then abstains in h + 1, and the next node is
+already down. Each restart ends exactly one view. The 150 nodes above have the same cycle.
+
+8. If the last view of a node's abstention fails after the node has had to repeat its notice, which takes T/4, the node *extends* its notices to the next view. It
+   votes there as usual, and stops at that view's first QC. That view's leader sends none, and an extension is never extended.
+
+Z's extended notice and A's own then end h + 1 at once. A has not waited in h + 1, so it extends nothing, and all running nodes vote in h + 2. After a restart of
+many nodes at once, both views end before a repetition, so nothing changes.
+
+**Agreement.** As for rules 1 to 5, only the time of a timeout changes. The abstention covers the same views, and no message or statement is new.
+
+**f false notices end no correct leader's view,** except the three that follow a real restart. A certificate of rule 2 has n − q + 1 ≥ f + 1 signers, so one is
+correct. That one has given up the view, abstains in it, or has abstained in the one before. Only a node's own restart starts an abstention. Its extension counts from the
+last view of that abstention, so no chain of extensions exists, and faulty nodes cannot prolong it. In any other view, the earlier proof applies unchanged, and so does that of the timeout's growth.
+
+**No vote is lost.** If the extended notices complete no certificate, their senders still vote, so the view runs as it would have without them.
+
+**The deadline is unchanged.** D allows the current view and two views of abstention. The abstention begins in the view that is current when the query ends, which is the
+current view of the period unless that ends during the query. In that case faulty nodes can add one view, and `progress` would report it if the gap exceeded D.
+
+**Checker.** An extension is the event `notice_extended`. It fails `trace` unless it is the first since the node's abstention in the preceding view.
+
+| Option | Why not |
+|---|---|
+| The leader resigns when its votes and the notices form a quorum | f false notices and one slow correct node end every view. |
+| All nodes skip the view after a certificate of notices alone | At 150 nodes the earlier group's timeouts have replaced its notices. Nodes that miss the certificate keep their votes, and the others lose theirs. |
+| Z really abstains for a third view | Beside f crashed nodes, that view then waits for its timeout. |
+
+| Longest commit gap, s | Before | After |
+|---|---|---|
+| Four nodes every 1.6 s, seed 2 | 84 | 7.5 |
+| The same, seeds 3 to 6 | Not measured | 8.9, 11.8, 8.8, 7.5 |
+| 150 nodes, ten passes, seeds 981 to 983 | 20.1, 18.9, 20.4 | 8.2, 8.1, 8.3 |
+
+**Cost.** Within three views of a real restart, faulty nodes can end one more view of a correct leader. Overlapping restarts of n − q + 1 nodes can end a view that would have committed,
+which costs one view change without a timeout.

@@ -8,6 +8,7 @@ from gact.replication.messages.rounds import (
     AbstentionNotice,
     SignalCertificate,
     Timeout,
+    Vote,
 )
 from gact.replication.quorum.statements import build_abstention_statement, sign_statement
 from tests.replication.builders import VERIFIER, build_tc
@@ -57,6 +58,37 @@ def test_false_notices_of_f_nodes_end_no_view(node_count):
         for liar in liars:
             send_false_notice(network, liar, network.nodes)
     assert not network.list_sent(Timeout | SignalCertificate)
+
+
+def fail_last_abstained_view(network):
+    """Restart a follower, and let view 2 fail by its timeout. Return the followers."""
+    restarted, *others = list_followers(network, views=range(1, 5))
+    network.run_to_round(2)
+    network.start_node(restarted)
+    network.drop_messages(lambda _, __, message: type(message) is Vote and message.round == 6)
+    network.run_to_round(9)
+    return restarted, *others
+
+
+def test_extended_notice_alone_ends_no_view_and_keeps_its_vote():
+    network = ScriptedNetwork(10)
+    _, *others = fail_last_abstained_view(network)
+    for node in others[: network.config.f]:
+        network.stop_node(node)
+    network.run_to_round(13)
+    assert network.list_trace_events("notice_extended") == [3]
+    assert set(network.list_trace_events("view_change")) == {2}
+
+
+def test_false_notices_end_only_one_view_after_an_abstention():
+    network = ScriptedNetwork(10)
+    _, *others = fail_last_abstained_view(network)
+    for round_number in (9, 13, 14, 15, 16):
+        network.run_to_round(round_number)
+        for liar in others[: network.config.f]:
+            send_false_notice(network, liar, network.nodes)
+    network.run_to_round(17)
+    assert set(network.list_trace_events("view_change")) == {2, 3}
 
 
 def test_notice_still_counts_after_its_sender_has_timed_out():

@@ -20,12 +20,17 @@ def send_notices_until_rejoined(patch):
     )
 
 
+def extend_notices_to_every_view(patch):
+    patch.setattr(notices, "should_extend_notices", lambda replica: replica.restart.nonce is None)
+
+
 @pytest.mark.parametrize(
     ("inject_defect", "expected_message"),
     [
         (end_view_on_one_notice, "was forced to give up view"),
         (send_notices_until_rejoined, "after its notice that it abstains"),
         (send_notices_until_rejoined, "in 3 views since its start; expected at most 2"),
+        (extend_notices_to_every_view, "after a view in which it abstained"),
     ],
 )
 def test_defect_fails_the_trace_promise(inject_defect, expected_message, assert_detection):

@@ -22,3 +22,19 @@ def test_commits_continue_while_all_nodes_restart_in_turn(
     )
     assert [name for name, result in run.promises.items() if result.status == "fail"] == []
     assert run.metrics.max_commit_gap_ms < max_gap_ms
+
+
+def test_four_nodes_commit_while_one_restarts_every_1600_ms(tmp_path, protocol):
+    """Each view used to end only with the next node's return, which blocked the following one."""
+    restarts = {"nodes": "all", "window_s": [2, 3.2], "rolling_interval_s": 1.6, "period_s": 6.4}
+    run = run_and_check(
+        tmp_path,
+        seed=2,
+        duration_s=80,
+        cluster={"protocol": protocol},
+        network={"preset": "wan"},
+        load={"rate_per_s": 20, "session_count": 1},
+        faults=[restarts],
+    )
+    assert [name for name, result in run.promises.items() if result.status == "fail"] == []
+    assert run.metrics.max_commit_gap_ms <= 15_000

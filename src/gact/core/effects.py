@@ -84,6 +84,7 @@ TraceEventKind = Literal[
     "view_change",  # value: the view that ended in a timeout certificate
     "signalled",  # value: the round in which a shortened timeout expired
     "abstained",  # value: a view in which the node tells the others that it signs no vote
+    "notice_extended",  # value: the view after those, if the node sends notices although it votes
     "leader_silent",  # value: an upcoming baseline leader that has not answered a probe
     "silence_ended",  # value: that node, which has answered or voted, or whose probes start anew
     "leader_suspected",  # value: the view whose baseline leader the node signals or votes against

@@ -24,7 +24,7 @@ class ViewEndChecker:
         # By view.
         self._expired_nodes: dict[int, set[int]] = defaultdict(set)
         self._signalling_nodes: dict[int, set[int]] = defaultdict(set)
-        self._abstaining_nodes: dict[int, set[int]] = defaultdict(set)
+        self._abstaining_nodes: dict[int, set[int]] = defaultdict(set)  # or with extended notices
         # By view and leader. `_forced_timeouts` has the first node and its time.
         self._forced_timeouts: dict[tuple[int, int], tuple[int, int]] = {}
         self._forced_nodes: dict[tuple[int, int], set[int]] = defaultdict(set)
@@ -33,6 +33,7 @@ class ViewEndChecker:
         # A fault from time 0 on makes a node's first start a restart.
         self._start_counts[[node for fault in manifest.faults for node in fault.nodes]] = 1
         self._notice_counts = np.zeros(cluster.node_count, np.int64)  # since the last start
+        self._extendable_views: dict[int, int] = {}  # the view after the last abstained one
         self._abstained_views: dict[int, int] = {}  # until the node's next vote or start
 
     def check_segment(self, segment: Segment) -> None:
@@ -60,7 +61,7 @@ class ViewEndChecker:
 
     def _check_notices(self, segment: Segment) -> None:
         notice_rows = segment.find_event_rows("abstained")
-        rows = [notice_rows, segment.find_rows(Start)]
+        rows = [notice_rows, segment.find_event_rows("notice_extended"), segment.find_rows(Start)]
         if nodes := [*self._abstained_views, *segment.nodes[notice_rows].tolist()]:
             vote_rows = segment.find_rows(SentVote)
             rows.append(vote_rows[np.isin(segment.nodes[vote_rows], nodes)])
@@ -76,12 +77,25 @@ class ViewEndChecker:
                 self._start_counts[node] += 1
                 self._notice_counts[node] = 0
                 self._abstained_views.pop(node, 0)
-            else:
+                self._extendable_views.pop(node, 0)
+            elif entry.kind == "abstained":
                 self._record_notice(node, entry.value, time_us)
+            else:
+                self._record_extension(node, entry.value, time_us)
+
+    def _record_extension(self, node: int, view: int, time_us: int) -> None:
+        self._abstaining_nodes[view].add(node)
+        if self._extendable_views.pop(node, 0) != view:
+            self._findings.add_violation(
+                f"node {node} extended its notices to view {view}; expected that only once, "
+                "and after a view in which it abstained",
+                time_us,
+            )
 
     def _record_notice(self, node: int, view: int, time_us: int) -> None:
         self._abstaining_nodes[view].add(node)
         self._abstained_views[node] = view
+        self._extendable_views[node] = view + 1
         self._notice_counts[node] += 1
         max_count = _MAX_ABSTAINED_VIEW_COUNT * (self._start_counts[node] > 1)
         if self._notice_counts[node] > max_count:

@@ -1,10 +1,12 @@
 """An abstaining node tells the others, so that a view which cannot get a QC ends without a timeout.
 
 Abstention lasts two views. If each of them took a timeout, nodes that restart in turn would join
-the abstaining ones faster than those leave. journal/rolling-restart.md has the proof and figures.
+the abstaining ones faster than those leave. If the second still waits for a node that is down,
+that node's own abstention would make the next view wait in turn. So the notices then extend to
+that view, in which the node votes. journal/rolling-restart.md has the proofs and figures.
 """
 
-from gact.core.effects import Broadcast, Multicast, Send, TraceEvent
+from gact.core.effects import Broadcast, Multicast, Send, TraceEvent, TraceEventKind
 from gact.core.environment import NEVER, Register, Timer
 from gact.replication.messages.rounds import AbstentionNotice
 from gact.replication.quorum.statements import build_abstention_statement, sign_statement
@@ -12,22 +14,45 @@ from gact.replication.replica import Replica
 
 NOTICE_TIMER = Timer("abstention_notice")
 _VIEW = Register("abstention_notice_view")
-_TRANSMISSION_COUNT = Register("abstention_notice_count")  # in _VIEW
+_EXTENDED_VIEW = Register("extended_notice_view")
+_TRANSMISSION_COUNT = Register("abstention_notice_count")  # in the later of those views
 
 
 def schedule_notice(replica: Replica) -> None:
-    """Start the notices of the current view, if the node abstains in it."""
+    """Start the notices of the current view, if the node abstains in it or extends its notices."""
+    if is_abstaining(replica):
+        _start_notices(replica, _VIEW, "abstained")
+    elif should_extend_notices(replica):
+        _start_notices(replica, _EXTENDED_VIEW, "notice_extended")
+
+
+def should_extend_notices(replica: Replica) -> bool:
+    """Return whether the last view of the abstention has just failed, and outlasted a resend.
+
+    A leader's notice would end its view alone.
+    """
+    environment, entry = replica.environment, replica.entry
+    return (
+        entry.certificates.entry_tc is not None
+        and environment[_VIEW] == entry.view - 1
+        and environment[_TRANSMISSION_COUNT] > 1
+        and environment.node_id != entry.leader
+    )
+
+
+def _start_notices(replica: Replica, view_register: Register, kind: TraceEventKind) -> None:
     environment, view = replica.environment, replica.entry.view
-    if is_abstaining(replica) and environment[_VIEW] != view:
-        environment[_VIEW], environment[_TRANSMISSION_COUNT] = view, 0
+    if environment[view_register] != view:
+        environment[view_register], environment[_TRANSMISSION_COUNT] = view, 0
         environment[NOTICE_TIMER] = environment.now_us
-        replica.effects.append(TraceEvent("abstained", view))
+        replica.effects.append(TraceEvent(kind, view))
 
 
 def send_notice(replica: Replica) -> None:
     """Send the notice to the collectors, or the leader's to all, until the view ends."""
     environment, entry = replica.environment, replica.entry
-    if not is_abstaining(replica):
+    has_no_qc = entry.certificates.entry_tc is not None
+    if not (is_abstaining(replica) or (has_no_qc and environment[_EXTENDED_VIEW] == entry.view)):
         environment[NOTICE_TIMER] = NEVER
         return
     statement = build_abstention_statement(replica.config.cluster_id, entry.view)
