@@ -1,5 +1,6 @@
 """A backup or copy that lacks part of its data never counts as intact."""
 
+import errno
 import os
 import shutil
 from contextlib import ExitStack, closing, suppress
@@ -62,6 +63,45 @@ def test_incomplete_backup_needs_an_acceptance(tmp_path, directory, fault):
     assert "intact: 1." in restore_cluster(directory, [directory / "nodes/1"], True).summary[0]
     (backup / "accept-incomplete").touch()
     assert "intact" not in restore_cluster(directory, [backup], True).summary[0]
+
+
+def deny_listing(path, monkeypatch):
+    def wrap_function(function):
+        def list_directory(item):
+            if item == path or item == str(path):
+                raise OSError(errno.EIO, os.strerror(errno.EIO), str(path))
+            return function(item)
+
+        return list_directory
+
+    for name in ("scandir", "listdir"):
+        monkeypatch.setattr(os, name, wrap_function(getattr(os, name)))
+
+
+@pytest.mark.parametrize("name", ["3", "host/3"])
+@pytest.mark.parametrize("fault", ["empty", "dangling", "unreadable", "unreadable parent"])
+def test_restore_skips_no_backup_that_it_cannot_read(tmp_path, directory, monkeypatch, name, fault):
+    shutil.copytree(directory / "nodes/0", tmp_path / "backup/0")
+    path = tmp_path / "backup/copies" / name
+    path.parent.mkdir(parents=True)
+    if fault == "dangling":
+        path.symlink_to(tmp_path / "unmounted")
+    elif fault == "empty":
+        path.mkdir()
+    else:
+        shutil.copytree(directory / "nodes/3", path)
+        deny_listing(path := path if fault == "unreadable" else path.parent, monkeypatch)
+    with pytest.raises(InputError, match=f"{path}: empty or unreadable"):
+        restore_cluster(directory, [tmp_path / "backup"], True)
+    assert not (directory / "epochs").exists()
+    assert "intact: 0;" in restore_cluster(directory, [tmp_path / "backup/0"], True).summary[0]
+
+
+def test_restore_finds_data_beside_a_membership_file_and_below_numbers(tmp_path, directory):
+    shutil.copytree(directory / "nodes/0", tmp_path / "backup/1/2/0")
+    shutil.copytree(directory / "nodes/3", tmp_path / "backup/host/3")
+    shutil.copy(directory / "cluster.json", tmp_path / "backup/host")
+    assert "intact: 0,3;" in restore_cluster(directory, [tmp_path / "backup"], True).summary[0]
 
 
 def start_without_signing_record(directory, node):

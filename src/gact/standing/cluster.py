@@ -10,7 +10,7 @@ from signal import SIGCONT, SIGKILL, SIGTERM
 
 from gact.advisors.hosting.live.launch import AdvisorLaunch
 from gact.errors import InputError, RunError
-from gact.runtime.launcher.inspection import inspect_nodes
+from gact.runtime.launcher.inspection import has_recovered_disk, inspect_nodes
 from gact.runtime.launcher.jobs import AdvisorJob, MetricsJob, NodeJob, ProcessJob, encode_job
 from gact.runtime.launcher.limits import check_host_limits
 from gact.runtime.launcher.process_group import STOP_TIMEOUT_S, ProcessGroup, start_process_group
@@ -112,8 +112,11 @@ def start_cluster(
         elif spec != settings.spec:
             raise InputError(f"{cluster.path}: run `gact cluster down` before changing settings")
         failed_names = _list_failed_processes(cluster, nodes)
-        _stop_processes(cluster, failed_names)
+        if survivors := _end_processes(cluster, failed_names):
+            failures.append(_describe_survivors(cluster, survivors))
+            nodes = [node for node in nodes if get_node_name(node) not in survivors]
         running = {name: pid for name, pid in running.items() if name not in failed_names}
+        running |= survivors
         stopped_nodes = [node for node in nodes if get_node_name(node) not in running]
         if is_new or is_first_start:
             initialize_nodes(cluster, nodes, should_ask_peers=not is_new)
@@ -158,21 +161,34 @@ def _check_limits(cluster: ClusterDirectory, spec: ExperimentSpec, nodes: Sequen
 
 def stop_cluster(cluster: ClusterDirectory, nodes: Sequence[int]) -> int:
     """Stop `nodes`, however they were started, and the services. Return the process count."""
-    return _stop_processes(cluster, list(_find_processes(cluster, nodes)))
+    names = list(_find_processes(cluster, nodes))
+    if survivors := _end_processes(cluster, names):
+        raise RunError(_describe_survivors(cluster, survivors))
+    return len(names)
 
 
 def fence_cluster(cluster: ClusterDirectory, nodes: Sequence[int]) -> int:
     """Stop `nodes`, and refuse their later starts in this epoch. Return the process count."""
-    process_count = stop_cluster(cluster, nodes)  # this ends an `up` that waits
+    names = list(_find_processes(cluster, nodes))
+    # This ends an `up` that waits. A process that outlasts SIGKILL signs nothing more.
+    survivors = _end_processes(cluster, names)
     with hold_process_lock(cluster.path, OPERATOR_PROCESS, should_wait=True):
         cluster = ClusterDirectory(cluster.path)
         upgrade_directory(cluster)  # earlier versions ignore fences
         write_fences(cluster, nodes)
-        return process_count + stop_cluster(cluster, nodes)
+        later_names = [name for name in _find_processes(cluster, nodes) if name not in survivors]
+        survivors |= _end_processes(cluster, later_names)
+    if survivors:
+        raise RunError(f"{_describe_survivors(cluster, survivors)}; each node is fenced")
+    return len(names) + len(later_names)
 
 
-def _stop_processes(cluster: ClusterDirectory, names: Sequence[str]) -> int:
-    process_count = len(_find_pids(cluster, names))
+def _describe_survivors(cluster: ClusterDirectory, pids: dict[str, int]) -> str:
+    return f"{cluster.path}: processes survived SIGKILL: {pids}"
+
+
+def _end_processes(cluster: ClusterDirectory, names: Sequence[str]) -> dict[str, int]:
+    """Return the pids of those that remain, because a hung volume blocks them."""
     for signal_number in (SIGTERM, SIGKILL):
         for pid in _find_pids(cluster, names).values():
             with suppress(ProcessLookupError):
@@ -181,9 +197,9 @@ def _stop_processes(cluster: ClusterDirectory, names: Sequence[str]) -> int:
         deadline_s = time.monotonic() + STOP_TIMEOUT_S
         while time.monotonic() < deadline_s:
             if not _find_pids(cluster, names):
-                return process_count
+                return {}
             time.sleep(_POLL_INTERVAL_S)
-    raise RunError(f"{cluster.path}: processes survived SIGKILL: {_find_pids(cluster, names)}")
+    return _find_pids(cluster, names)
 
 
 def _list_failed_processes(cluster: ClusterDirectory, nodes: Sequence[int]) -> list[str]:
@@ -322,11 +338,13 @@ def _wait_for_commits(
     first_heights: dict[int, int] = {}
     committing_nodes: set[int] = set()
     lost_nodes: set[int] = set()
+    starting_nodes = set(nodes)  # their disks may yet turn out to be lost
     deadline_s, grace_end_s = time.monotonic() + timeout_s, inf
     while True:
         time.sleep(_POLL_INTERVAL_S)
         group.poll_events()
         failures += _take_failures(group)
+        starting_nodes = {node for node in starting_nodes if not has_recovered_disk(cluster, node)}
         reports = inspect_nodes(cluster, nodes)
         for report in reports:
             height = report.committed_height
@@ -336,19 +354,21 @@ def _wait_for_commits(
             elif report.is_caught_up and height > first_heights.setdefault(report.node, height):
                 committing_nodes.add(report.node)
         waiting_nodes = {report.node for report in reports if report.pid} - committing_nodes
-        rejoining_nodes = waiting_nodes & lost_nodes
+        rejoining_nodes = waiting_nodes & (lost_nodes | starting_nodes)
         is_settled = (committing_nodes and not rejoining_nodes) or lacks_quorum(cluster, reports)
         now_s = time.monotonic()
         grace_end_s = min(grace_end_s, now_s + _STRAGGLER_TIMEOUT_S) if is_settled else inf
         if not waiting_nodes or now_s > min(deadline_s, grace_end_s):
             break
-    if rejoining_nodes:
-        failures.append(f"{name_nodes(rejoining_nodes)} did not rejoin after losing a disk")
+    if late_nodes := rejoining_nodes & lost_nodes:
+        failures.append(f"{name_nodes(late_nodes)} did not rejoin after losing a disk")
+    if late_nodes := rejoining_nodes - lost_nodes:
+        failures.append(f"{name_nodes(late_nodes)} did not finish reading the data directory")
     if halt := describe_halt(cluster, reports):
         return [*failures, halt]
     if not committing_nodes:
         return [*failures, f"no block was committed within live.start_timeout_s = {timeout_s:g}"]
-    if lagging_nodes := waiting_nodes - lost_nodes:
+    if lagging_nodes := waiting_nodes - rejoining_nodes:
         _logger.warning("warning: %s did not catch up yet", name_nodes(lagging_nodes))
     return failures
 

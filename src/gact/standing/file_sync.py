@@ -5,16 +5,14 @@ No function opens a file of `locks/`, because closing one would release its lock
 
 import errno
 import os
-import time
 from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from threading import Thread
 from typing import NamedTuple
 
 from gact.durable_files import sync_path
+from gact.runtime.launcher.disk_calls import call_in_threads
 from gact.storage.disk import translate_errors
-from gact.storage.files import StorageError
 from gact.trace.standing.files import get_node_directory
 from gact.transport.membership import ClusterDirectory
 
@@ -32,26 +30,19 @@ def sync_node_files(
     cluster: ClusterDirectory, nodes: Sequence[int], timeout_s: float
 ) -> dict[int, DiskFailure]:
     """Return the nodes whose own files cannot be synced within `timeout_s`. They must not start."""
-    results: dict[int, DiskFailure | None] = {}
 
     def sync_node(node: int) -> None:
-        try:
-            for path in _list_node_paths(cluster, node):
-                _sync_if_possible(path)
-            results[node] = None
-        except (StorageError, OSError) as error:
-            results[node] = DiskFailure(str(error))
+        for path in _list_node_paths(cluster, node):
+            _sync_if_possible(path)
 
-    # The interpreter's exit would wait for an executor's thread that a hung disk blocks.
-    threads = [Thread(target=sync_node, args=(node,), daemon=True) for node in nodes]
-    for thread in threads:
-        thread.start()
-    deadline_s = time.monotonic() + timeout_s
-    for thread in threads:
-        thread.join(deadline_s - time.monotonic())
-    message = f"its files were not synced within live.start_timeout_s = {timeout_s:g}"
-    timeout = DiskFailure(message, is_timeout=True)
-    return {node: failure for node in nodes if (failure := results.get(node, timeout))}
+    failures = {}
+    for node, future in call_in_threads(sync_node, nodes, timeout_s).items():
+        if not future.done():
+            message = f"its files were not synced within live.start_timeout_s = {timeout_s:g}"
+            failures[node] = DiskFailure(message, is_timeout=True)
+        elif error := future.exception():
+            failures[node] = DiskFailure(str(error))
+    return failures
 
 
 def sync_shared_files(cluster: ClusterDirectory) -> None:

@@ -51,6 +51,12 @@ def read_backups(
             )
         if not any(has_store(disk.path) for disk in found.disks):
             raise InputError(f"--restore {root}: expected data directories named by node id in it")
+        if found.unreadable_paths:
+            raise InputError(
+                f"--restore {root}: {', '.join(map(str, found.unreadable_paths))}: empty or "
+                "unreadable, and may be the latest backup. Nothing was changed. Make each one "
+                "readable, or leave it out by passing --restore for each other data directory"
+            )
         disks += found.disks
     cluster_id = read_cluster_id(disks, len(cluster.config.cluster_id))
     config = replace(cluster.config, cluster_id=cluster_id)

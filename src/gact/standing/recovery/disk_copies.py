@@ -35,6 +35,8 @@ class NodeFiles(Struct, frozen=True):
     disks: list[DiskCopy] = field(default_factory=list)
     signing_paths: list[Path] = field(default_factory=list)
     skipped_paths: list[Path] = field(default_factory=list)  # see `_list_earlier_data`
+    # Each may have been a node's data: the search could not read it, or its copy has no file yet.
+    unreadable_paths: list[Path] = field(default_factory=list)
 
 
 def find_own_nodes(cluster: ClusterDirectory) -> set[int]:
@@ -62,7 +64,12 @@ def find_node_files(root: Path, cluster: ClusterDirectory) -> NodeFiles:
     nodes_by_name = {str(node): node for node in range(node_count)}
     files, visited_paths = NodeFiles(), set()
     paths_by_identity: dict[bytes, Path] = {}
-    for parent, directory_names, names in os.walk(root, followlinks=True):
+
+    def record_error(error: OSError) -> None:
+        if (path := Path(error.filename)).name != "lost+found":
+            files.unreadable_paths.append(path)
+
+    for parent, directory_names, names in os.walk(root, onerror=record_error, followlinks=True):
         path = Path(os.path.abspath(parent))
         if path.resolve() in visited_paths:
             directory_names.clear()
@@ -72,7 +79,9 @@ def find_node_files(root: Path, cluster: ClusterDirectory) -> NodeFiles:
             _check_single_copy(path, directory_names)
             _check_known_epoch(path, cluster)
         if copy := _open_self_contained_copy(path):
-            directory_names.clear()
+            directory_names[:] = [name for name in directory_names if name in nodes_by_name]
+            if _is_unreadable(data_root := copy.get_data_directory(0).parent):
+                files.unreadable_paths.append(data_root)
             own_files = list_cluster_files(copy)
             files.disks.extend(disk for disk in own_files.disks if disk.node < node_count)
             files.signing_paths.extend(own_files.signing_paths)
@@ -81,6 +90,10 @@ def find_node_files(root: Path, cluster: ClusterDirectory) -> NodeFiles:
             continue
         marked = (path / name for name in names if name.endswith((".signed", FENCE_SUFFIX)))
         files.signing_paths.extend({item.with_suffix(".signed") for item in marked})
+        # `os.walk` lists an entry as a file if it cannot follow or examine it.
+        files.unreadable_paths.extend(path / n for n in names if not os.path.exists(path / n))
+        if path.name in nodes_by_name and not directory_names and not has_store(path):
+            files.unreadable_paths.append(path)
         if (node := nodes_by_name.get(path.name)) is not None and has_store(path):
             identity = read_identity(path)
             if identity and paths_by_identity.setdefault(identity, path) != path:
@@ -90,6 +103,14 @@ def find_node_files(root: Path, cluster: ClusterDirectory) -> NodeFiles:
                 )
             files.disks.append(DiskCopy(node, path))
     return files
+
+
+def _is_unreadable(directory: Path) -> bool:
+    try:
+        os.listdir(directory)
+    except OSError as error:
+        return os.path.islink(directory) or not isinstance(error, FileNotFoundError)
+    return False
 
 
 def _list_earlier_data(copy: ClusterDirectory) -> list[Path]:
