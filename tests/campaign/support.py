@@ -9,8 +9,14 @@ from functools import cache
 from tempfile import TemporaryDirectory
 
 import psutil
+from typer.testing import CliRunner
 
 import gact
+from gact.campaign.jobs import JobFailure
+from gact.campaign.scheduling.deadline import Deadline
+from gact.campaign.scheduling.supervisor import Supervisor
+from gact.cli.main import app
+from gact.errors import GactError, RunError
 from gact.spec.loading import build_experiment
 
 GACT = [sys.executable, "-m", "gact"]
@@ -93,6 +99,32 @@ def run_gact(*arguments, exit_status=0, **options):
     assert result.returncode == exit_status, result.stdout + result.stderr
     assert "Traceback" not in result.stderr
     return result
+
+
+def run_command(*arguments):
+    """Return the exit status of the command, which runs in this process."""
+    result = CliRunner().invoke(app, list(map(str, arguments)))
+    if isinstance(result.exception, OSError):
+        return RunError.exit_status
+    if not isinstance(result.exception, GactError | SystemExit | None):
+        raise result.exception
+    return getattr(result.exception, "exit_status", result.exit_code)
+
+
+def disturb_jobs(monkeypatch, is_target, fault):
+    """Let each matching job fail at its end, or let the deadline or a full disk stop it there."""
+    handle_end = Supervisor._handle_end
+
+    def disturb_end(self, attempt):
+        if not is_target(attempt.job):
+            handle_end(self, attempt)
+        elif fault == "deadline":
+            self._scheduler.deadline = Deadline(0, {})
+        else:
+            self._is_disk_full = fault == "disk"
+            self._record_failure(attempt, JobFailure("it exceeded timeout_s"))
+
+    monkeypatch.setattr(Supervisor, "_handle_end", disturb_end)
 
 
 def list_processes(ancestor, module):

@@ -60,6 +60,7 @@ class Job(Struct, frozen=True, kw_only=True):
     pair_directories: dict[str, str] = field(default_factory=dict)  # finished runs, by their link
     replay_id: str | None = None  # until that job ends, this one can only request pairs
     needs_evidence: bool = False  # the summaries of its runs do not suffice
+    lacks_evidence: bool = False  # it has a verdict with other limits, and can get no further run
 
     @property
     def is_live_run(self) -> bool:

@@ -1,5 +1,6 @@
 """The files of a campaign directory."""
 
+import re
 from pathlib import Path
 
 PLAN_FILE = "campaign.json"
@@ -19,6 +20,10 @@ STAGING_DIRECTORY = "staging"  # outputs of running jobs, renamed when they are 
 LOGS_DIRECTORY = "logs"  # what workers wrote to standard error
 DAMAGED_INFIX = ".damaged-"  # in the new name of a run that was repeated
 MISMATCH_SUFFIX = ".mismatch"  # among the logs: two attempts of a deterministic run differed
+# The names of `build_pair_jobs`, and the digest that `PairPlanner` may add.
+REPLICATE_NAME = re.compile(
+    r"(?P<owner>.+)-(?P<index>\d+)(-\d+s)?(-forks[0-9a-f]+)?(-seed\d+)?(\.[0-9a-f]+)?"
+)
 
 
 def is_campaign_directory(directory: Path) -> bool:

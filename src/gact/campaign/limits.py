@@ -28,4 +28,6 @@ def find_relaxed_limit(
 
 def has_other_limits(verdict: Verdict, spec: ExperimentSpec) -> bool:
     """Whether `verdict` must be decided again. A failed promise is final."""
-    return verdict.thresholds not in (None, spec.verdict) and not verdict.has_failed_promise
+    old, new = verdict.thresholds or spec.verdict, spec.verdict
+    limits = [(item.max_replicate_count, item.max_harm_probability) for item in (old, new)]
+    return limits[0] != limits[1] and not verdict.has_failed_promise

@@ -13,7 +13,7 @@ from gact.evidence.documents import Document, read_document
 class CampaignProgress(Document, kw_only=True):
     """Covers the latest invocation of the campaign."""
 
-    format_version: int = 2  # version 1 has fewer keys
+    format_version: int = 3  # earlier versions have fewer keys
     elapsed_s: float = 0.0
     remaining_s: float | None = None  # an estimate, once a job has made progress
     fraction: float = 0.0  # of the elapsed and the remaining time; it never decreases
@@ -22,11 +22,12 @@ class CampaignProgress(Document, kw_only=True):
     retry_count: int = 0
     cpu_s: dict[str, float] = field(default_factory=dict)  # of the ended jobs, by kind
     has_reached_deadline: bool = False
-    interrupted_ids: tuple[str, ...] = ()  # of the jobs that the deadline stopped
+    interrupted_ids: tuple[str, ...] = ()  # of the runs that any invocation began, but not finished
+    unfinished_verdict_ids: tuple[str, ...] = ()
 
 
 def read_progress(campaign_directory: Path) -> CampaignProgress:
-    """A damaged file counts as an absent one: no result depends on it."""
+    """A damaged file counts as an absent one: no finished result depends on it."""
     try:
         return read_document(campaign_directory / PROGRESS_FILE, CampaignProgress)
     except GactError:

@@ -138,6 +138,7 @@ def build_row(outcome: ExperimentOutcome) -> dict[str, Any]:
         "control_id": experiment.control_id or None,
         **(_build_spec_columns(experiment.spec) if experiment.spec else {}),
         **(_build_verdict_columns(outcome.verdict) if outcome.verdict else {}),
+        "failed_promises": " ".join(outcome.failed_promises) or ("" if outcome.verdict else None),
         **{f"label.{key}": value for key, value in experiment.labels.items()},
         **{f"sweep.{key}": value for key, value in redact_parameters(experiment).items()},
     }
@@ -176,7 +177,6 @@ def _build_verdict_columns(verdict: Verdict) -> dict[str, Any]:
             if (metrics := getattr(verdict, arm)) is not None
             for name, value in asdict(metrics).items()
         },
-        "failed_promises": " ".join(verdict.list_failed_promises()),
         "harms": "; ".join(harm.description for harm in _list_confirmed_harms(verdict)),
         "warnings": "; ".join(verdict.warnings),
         "trace_digest": verdict.trace_digest,

@@ -99,6 +99,11 @@ def list_remaining_jobs(plan: CampaignPlan, directory: Path) -> list[Job]:
         if is_required and job.directory == job.control_directory:
             _require_equal_code(directory / job.directory, plan.code_digest)
         if is_required and not is_job_finished(job, directory):
+            if job.kind == "verdict" and _lacks_evidence(job, directory):
+                remaining_jobs.append(
+                    replace(job, replay_id=None, needs_evidence=True, lacks_evidence=True)
+                )
+                continue
             required_ids.update(
                 job_id
                 for job_id in job.dependency_ids
@@ -155,10 +160,20 @@ def is_job_finished(job: Job, campaign_directory: Path) -> bool:
     verdict = _find_verdict(directory)
     if verdict is None or not verdict.is_complete(job.control_directory is not None):
         return False
+    if has_other_limits(verdict, job.spec):
+        return False
     lacks_replay = job.replay_id and verdict.promises["replay"].status == "not_checked"
-    if has_intact_series(directory) and not (lacks_replay or has_other_limits(verdict, job.spec)):
-        return True
-    # Without its evidence, the verdict is kept although it cannot be completed.
+    # Without its evidence, the verdict is kept although its series or replay cannot be added.
+    return (has_intact_series(directory) and not lacks_replay) or _lacks_evidence(
+        job, campaign_directory
+    )
+
+
+def _lacks_evidence(verdict_job: Job, campaign_directory: Path) -> bool:
+    """Whether it has a complete verdict whose runs are not intact."""
+    verdict = _find_verdict(directory := campaign_directory / verdict_job.directory)
+    if verdict is None or not verdict.is_complete(verdict_job.control_directory is not None):
+        return False
     return any(list_mismatches(directory, verdict).values())
 
 

@@ -17,7 +17,7 @@ def archive_failed_attempts(directory: Path) -> None:
         if (
             verdict
             and verdict.has_advisor_failed
-            and not (verdict.has_failed_promise or "harmed" in list_statuses(verdict))
+            and not (outcome.failed_promises or "harmed" in list_statuses(verdict))
         ):
             _archive_attempt(directory / ATTEMPTS_DIRECTORY, outcome)
 

@@ -11,7 +11,12 @@ from uuid import uuid4
 from msgspec.structs import replace
 
 from gact.advisors.hosting.copies import COPIES_DIRECTORY, get_copy_root, rebase_copy
-from gact.campaign.layout import CONTROLS_DIRECTORY, DAMAGED_INFIX, EXPERIMENTS_DIRECTORY
+from gact.campaign.layout import (
+    CONTROLS_DIRECTORY,
+    DAMAGED_INFIX,
+    EXPERIMENTS_DIRECTORY,
+    REPLICATE_NAME,
+)
 from gact.campaign.outcomes import ExperimentOutcome
 from gact.campaign.run_summaries import find_stored_summary
 from gact.durable_files import sync_path, write_durably
@@ -28,11 +33,6 @@ from gact.experiment.integrity import describe_exchanged_run
 from gact.experiment.trials import delete_checkpoints
 from gact.spec.experiment import ExperimentSpec
 from gact.spec.loading import format_experiment
-
-# The names of `build_pair_jobs`, and the digest that `PairPlanner` may add.
-_RUN_NAME = re.compile(
-    r"(?P<owner>.+)-(?P<index>\d+)(-\d+s)?(-forks[0-9a-f]+)?(-seed\d+)?(\.[0-9a-f]+)?"
-)
 
 
 def link_runs(directory: Path, root_directory: Path, targets: Mapping[str, str]) -> None:
@@ -70,13 +70,15 @@ def list_linked_replicates(root_directory: Path) -> set[str]:
 def list_replicate_owners(root_directory: Path) -> set[str]:
     """Return the ids of the experiments and controls that have a replicate run."""
     paths = root_directory.glob(f"{REPLICATES_DIRECTORY}/*")
-    return {name["owner"] for path in paths if (name := _RUN_NAME.fullmatch(path.name))}
+    return {name["owner"] for path in paths if (name := REPLICATE_NAME.fullmatch(path.name))}
 
 
 def list_replicate_runs(root_directory: Path, owners: Container[str]) -> list[Path]:
     """`owners` are ids of experiments and controls."""
     paths = root_directory.glob(f"{REPLICATES_DIRECTORY}/*")
-    return [x for x in paths if (name := _RUN_NAME.fullmatch(x.name)) and name["owner"] in owners]
+    return [
+        x for x in paths if (name := REPLICATE_NAME.fullmatch(x.name)) and name["owner"] in owners
+    ]
 
 
 def store_spec_file(directory: Path, root_directory: Path, spec: ExperimentSpec) -> None:
@@ -102,7 +104,7 @@ class SharedRuns:
         self._directory, self._outcomes = directory, outcomes
         self._names = defaultdict[str, list[re.Match[str]]](list)  # by experiment or control id
         for path in directory.glob(f"{REPLICATES_DIRECTORY}/*/{MANIFEST_FILE}"):
-            if name := _RUN_NAME.fullmatch(path.parent.name):
+            if name := REPLICATE_NAME.fullmatch(path.parent.name):
                 self._names[name["owner"]].append(name)
 
     def restore_links(self) -> None:
@@ -118,6 +120,11 @@ class SharedRuns:
                     and summary.evidence_digest == digests[link]
                 ):
                     targets[link] = path
+            for link in targets:  # an extension may have ended between its links and its verdict
+                run = outcome.directory / link
+                is_pair = link != CONTROL_DIRECTORY and run.is_symlink()
+                if is_pair and describe_exchanged_run(run, link, digests[link]):
+                    run.unlink()
             link_runs(outcome.directory, self._directory, targets)
 
     def delete_unused_pairs(self) -> None:

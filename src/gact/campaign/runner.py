@@ -74,7 +74,8 @@ def run_campaign(
         require_continuation(plan, directory)
         if retry_failed:
             archive_failed_attempts(directory)
-        outcomes = read_outcomes(directory).outcomes if is_campaign_directory(directory) else []
+        read_stored_outcomes = partial(read_outcomes, directory, only_stored_verdicts=True)
+        outcomes = read_stored_outcomes().outcomes if is_campaign_directory(directory) else []
         repair = CampaignRepair(directory, outcomes)
         with suppress(OSError):  # the file system may not support symbolic links
             SharedRuns(directory, outcomes).restore_links()
@@ -125,7 +126,7 @@ def run_campaign(
         mismatch_paths = sorted(directory.glob(f"{LOGS_DIRECTORY}/*{MISMATCH_SUFFIX}"))
         if store and not mismatch_paths:
             store.share_outputs()
-        shared_runs = SharedRuns(directory, read_outcomes(directory).outcomes)
+        shared_runs = SharedRuns(directory, read_stored_outcomes().outcomes)
         shared_runs.delete_unused_pairs()
         shared_runs.delete_unused_checkpoints()
         for path in mismatch_paths:

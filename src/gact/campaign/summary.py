@@ -29,7 +29,7 @@ from gact.durable_files import write_durably
 from gact.errors import InputError, RunError
 from gact.evidence.documents import Document, write_document
 from gact.spec.loading import FILE_ADVISOR_KINDS
-from gact.verdict.results import DimensionStatus
+from gact.verdict.results import DimensionStatus, Verdict
 
 
 class CampaignSummary(Document, kw_only=True):
@@ -90,21 +90,24 @@ def summarize_outcomes(outcome_set: OutcomeSet) -> CampaignSummary:
             if "harmed" in list_statuses(verdict)
         ],
         failed_promises={
-            experiment_id: verdict.list_failed_promises()
-            for experiment_id, verdict in verdicts.items()
-            if verdict.has_failed_promise
+            item.experiment.id: item.failed_promises for item in outcomes if item.failed_promises
         },
         advisor_failures={
-            experiment_id: status["message"]
+            experiment_id: message
             for experiment_id, verdict in verdicts.items()
-            if (status := verdict.advisor) and status["message"]
-            if status["kind"] in FILE_ADVISOR_KINDS
+            if (status := verdict.advisor) and status["kind"] in FILE_ADVISOR_KINDS
+            if (message := status["message"] or _describe_later_failure(verdict))
         },
         errors={item.experiment.id: item.error for item in outcomes if item.error},
         replicate_count=sum(verdict.replicate_count for verdict in verdicts.values()),
         lost_advisor=[name for name, verdict in verdicts.items() if verdict.has_advisor_failed],
         harmed_findings=[item.name for item in compute_findings(outcomes) if item.is_harmed],
     )
+
+
+def _describe_later_failure(verdict: Verdict) -> str:
+    """Return how the advisor failed in a fork or a replicate."""
+    return "; ".join(verdict.untested_reasons[:1]) if verdict.has_advisor_failed else ""
 
 
 def write_parquet(path: Path, table: pl.DataFrame) -> None:

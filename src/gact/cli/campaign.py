@@ -2,7 +2,7 @@
 
 import sys
 import time
-from contextlib import redirect_stdout
+from contextlib import redirect_stdout, suppress
 from functools import partial
 from math import inf
 from pathlib import Path
@@ -11,6 +11,7 @@ from typing import Annotated
 import typer
 
 from gact.cli.options import RayOption, ResultsArgument, SetOption, WorkersOption
+from gact.cli.recorded_failures import report_recorded_failures
 from gact.errors import InputError, RunError
 from gact.report.formatting import escape_line
 from gact.spec.experiment import Runtime
@@ -92,7 +93,13 @@ def run_campaign_file(
     from gact.report.fragments import compute_max_point_count, store_chart_fragment
     from gact.report.page import write_report
     from gact.report.refresh import refresh_report
-    from gact.series.gate import CAMPAIGN_CONDITIONS, list_gate_cases, parse_conditions, write_junit
+    from gact.series.gate import (
+        CAMPAIGN_CONDITIONS,
+        list_gate_cases,
+        list_gate_failures,
+        parse_conditions,
+        write_junit,
+    )
     from gact.series.nights import summarize_night
     from gact.spec.overrides import parse_assignments
 
@@ -112,7 +119,17 @@ def run_campaign_file(
     # A busy host takes longer. A short deadline still leaves most of its time to the jobs.
     report_s = max(overhead_s, min(10 * overhead_s, (end_s - time.monotonic()) / 10))
     has_live_runs = any(experiment.runtime == "live" for experiment in plan.experiments)
+
+    def report_failures() -> list[str]:
+        """An error has ended the command, so nothing else writes junit.xml."""
+        outcome_set = read_outcomes(output_directory)
+        cases = list_gate_cases(outcome_set, min_advised_fraction)
+        with suppress(OSError):  # the disk may be full
+            write_junit(output_directory, outcome_set, cases, conditions)
+        return list_gate_failures(cases, conditions)
+
     with (
+        report_recorded_failures(report_failures),
         show_progress(plan.name) as display,
         redirect_stdout(sys.stderr),  # Ray prints
         refresh_report(output_directory, worker_count, has_live_runs),
@@ -132,32 +149,38 @@ def run_campaign_file(
             store_directory=None if no_store else store_directory,
             deadline_s=None if deadline is None else end_s - report_s - time.monotonic(),
         )
-    outcome_set = read_outcomes(output_directory)
-    has_time = end_s - report_s - time.monotonic() > explanation_count * MAX_EXPLANATION_S
-    if summary.harmed and explanation_count and has_time:
-        with show_progress("explaining the worst harms") as display, redirect_stdout(sys.stderr):
-            _, notes = explain_worst_harms(
-                outcome_set, output_directory, explanation_count, worker_count, ray_address, display
-            )
-            for note in notes:
-                display.print_line(f"note: {note}")
-    failures = []
-    if summary.harmed and confirmation_count:
-        confirmations = confirm_worst_harms(
-            outcome_set.outcomes, confirmation_count, ray_address, end_s=end_s - report_s
-        )
-        for name, confirmation in confirmations.items():
-            failures += [f"{name}: {x} failed in a live run" for x in confirmation.failed_promises]
-    report_path = write_report(output_directory, outcome_set)  # first: stdout may be closed
-    summarize_night(output_directory, outcome_set)
+    outcome_set, failures = read_outcomes(output_directory), list[str]()
     cases = list_gate_cases(outcome_set, min_advised_fraction)
-    write_junit(output_directory, outcome_set, cases, conditions)
+    with report_recorded_failures(lambda: failures + list_gate_failures(cases, conditions)):
+        write_junit(output_directory, outcome_set, cases, conditions)
+        has_time = end_s - report_s - time.monotonic() > explanation_count * MAX_EXPLANATION_S
+        if summary.harmed and explanation_count and has_time:
+            label = "explaining the worst harms"
+            with show_progress(label) as display, redirect_stdout(sys.stderr):
+                _, notes = explain_worst_harms(
+                    outcome_set,
+                    output_directory,
+                    explanation_count,
+                    worker_count,
+                    ray_address,
+                    display,
+                )
+                for note in notes:
+                    display.print_line(f"note: {note}")
+        if summary.harmed and confirmation_count:
+            confirmations = confirm_worst_harms(
+                outcome_set.outcomes, confirmation_count, ray_address, end_s=end_s - report_s
+            )
+            for name, item in confirmations.items():
+                failures += [f"{name}: {x} failed in a live run" for x in item.failed_promises]
+        report_path = write_report(output_directory, outcome_set)  # first: stdout may be closed
+        summarize_night(output_directory, outcome_set)
     print_summary(outcome_set)
     if summary.pending_count:
         print("The deadline has stopped the campaign. The same command resumes it.")
     print(escape_line(f"Report: {report_path}"))
     if conditions:
-        failures += [f"{case.name}: {x}" for case in cases for x in case.list_failures(conditions)]
+        failures += list_gate_failures(cases, conditions)
     exit_on_failures(failures)
     if conditions and summary.lost_advisor:
         raise typer.Exit(RunError.exit_status)

@@ -2,12 +2,14 @@
 
 import sys
 from contextlib import redirect_stdout
+from functools import partial
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
 from gact.cli.options import OutputOption, RayOption, SetOption
+from gact.cli.recorded_failures import report_recorded_failures
 from gact.spec.experiment import Runtime
 
 
@@ -33,7 +35,11 @@ def run_experiment_file(
     if warning := describe_capacity_warning(experiment):
         print(escape_line(f"warning: {warning}"), file=sys.stderr)
     overlap_runs = can_overlap_runs(experiment, runtime)
-    with show_progress("starting") as display, redirect_stdout(sys.stderr):  # Ray prints
+    with (
+        report_recorded_failures(partial(_list_failures, output_directory)),
+        show_progress("starting") as display,
+        redirect_stdout(sys.stderr),  # Ray prints
+    ):
         verdict = run_experiment(
             experiment, output_directory, runtime, control, ray_address, display, overlap_runs
         )
@@ -41,3 +47,18 @@ def run_experiment_file(
     print(escape_line(f"Results: {output_directory}"))
     if verdict.has_failed_promise:
         raise typer.Exit(1)
+
+
+def _list_failures(directory: Path) -> list[str]:
+    """Check the runs that an unfinished experiment has completed."""
+    from gact.campaign.run_summaries import list_linked_runs
+    from gact.evidence.layout import MANIFEST_FILE
+    from gact.verdict.recorded import list_violations, read_violations
+    from gact.verdict.summary import load_summary
+
+    failures = []
+    for name in list_linked_runs(directory):
+        if (run := directory / name).joinpath(MANIFEST_FILE).exists():
+            violations = read_violations([run]) | list_violations(load_summary(run).promises)
+            failures += [f"{x} fails in the {name} run: {text}" for x, text in violations.items()]
+    return failures

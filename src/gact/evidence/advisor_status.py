@@ -1,8 +1,10 @@
 """The advisor's state and counters in one run: `advisor/status.json`."""
 
+import re
+from pathlib import Path
 from typing import Literal
 
-from gact.evidence.documents import Document
+from gact.evidence.documents import Document, read_document
 
 ADVISOR_DIRECTORY = "advisor"
 STATUS_FILE = "status.json"
@@ -10,6 +12,7 @@ PACKAGES_FILE = "packages.json"
 HOST_NAME = "the advisor host"
 State = Literal["ok", "crashed", "not_started", "unresponsive", "changed"]
 SandboxMechanism = Literal["namespaces", "landlock", "seccomp"]
+_KILL_MESSAGE = re.compile(r"[^:]* exited with signal (9|15)\b")  # SIGKILL or SIGTERM
 
 
 class AdvisorPackages(Document, kw_only=True):
@@ -51,6 +54,11 @@ class AdvisorStatus(Document, kw_only=True):
         is_unscripted = self.kind in ("python", "command") or self.message.startswith(HOST_NAME)
         return self.state != "ok" and is_unscripted
 
+    @property
+    def is_killed(self) -> bool:
+        """Whether another process, such as the OOM killer, ended the advisor."""
+        return self.has_failed and bool(_KILL_MESSAGE.match(self.message))
+
     def list_warnings(self) -> list[str]:
         warnings = [f"advisor ({self.state}): {self.message}"] if self.message else []
         if self.undelivered_count and self.is_sandboxed is not None:
@@ -69,3 +77,8 @@ class AdvisorStatus(Document, kw_only=True):
                 "keys and alter the evidence"
             )
         return warnings
+
+
+def find_advisor_status(run_directory: Path) -> AdvisorStatus | None:
+    path = run_directory / ADVISOR_DIRECTORY / STATUS_FILE
+    return read_document(path, AdvisorStatus) if path.exists() else None

@@ -20,7 +20,9 @@ from gact.units import convert_to_us
 _NAME_PATTERN = "[0-9]*s-*"
 _DETAILS_KEY = "fork"
 MAX_ADVISOR_DRAW_COUNT = 16  # the highest `advisor_draw` that a verdict requests
-REFUSAL_KEY = "fork_refusal"  # in the `runtime_details` of a run that could not be forked
+# In a run's `runtime_details`: why it gets no further fork, and the errors of its failed forks.
+REFUSAL_KEY, FAILED_FORKS_KEY = "fork_refusal", "failed_forks"
+ADVISOR_FAILURE_PREFIX = "the advisor failed"  # of a refusal whose cause is no different answer
 
 
 class ForkId(Struct, frozen=True, order=True):

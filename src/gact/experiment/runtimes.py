@@ -7,8 +7,7 @@ from pathlib import Path
 from gact.advisors.status import reject_host_failure
 from gact.durable_files import sync_path
 from gact.errors import RunError
-from gact.evidence.advisor_status import ADVISOR_DIRECTORY, STATUS_FILE, AdvisorStatus
-from gact.evidence.documents import read_document
+from gact.evidence.advisor_status import find_advisor_status
 from gact.evidence.layout import CONTROL_DIRECTORY, MANIFEST_FILE, UNVERIFIED_FILE
 from gact.faults.episodes import plan_forks
 from gact.heap import request_huge_pages
@@ -28,13 +27,41 @@ def execute_run(
 ) -> None:
     """Execute one run, and leave its evidence and manifest in `run_directory`.
 
-    A run that no control is compared with needs no forks.
+    A run that no control is compared with needs no forks. A simulation whose advisor is killed is
+    repeated.
     Raise RunError, and leave no manifest, if a failure of the host affected the result.
     """
     run_directory.mkdir(parents=True, exist_ok=True)
     if runtime == "live":
         _execute_live_run(spec, run_directory, report_progress, ray_address)
-    elif spec.advisor.latency == "measured":
+        return
+    from gact.runtime.sim.forks import MAX_ATTEMPT_COUNT
+
+    for attempt_count in range(1, MAX_ATTEMPT_COUNT + 1):
+        _execute_sim_run(spec, run_directory, report_progress, has_forks)
+        if attempt_count == MAX_ATTEMPT_COUNT or not _needs_repetition(run_directory):
+            return
+        (run_directory / MANIFEST_FILE).unlink()
+        shutil.rmtree(run_directory)
+        run_directory.mkdir()
+
+
+def _needs_repetition(run_directory: Path) -> bool:
+    """Whether the advisor was killed. A failed promise is a result even then."""
+    if not ((status := find_advisor_status(run_directory)) and status.is_killed):
+        return False
+    from gact.verdict.summary import compute_summary
+
+    return all(x.status != "fail" for x in compute_summary(run_directory).promises.values())
+
+
+def _execute_sim_run(
+    spec: ExperimentSpec,
+    run_directory: Path,
+    report_progress: Callable[[float], None] | None,
+    has_forks: bool,
+) -> None:
+    if spec.advisor.latency == "measured":
         (run_directory / UNVERIFIED_FILE).touch()
         suspensions = SuspensionMonitor(spec)
         suspensions.start_sampling()
@@ -93,8 +120,8 @@ def _check_hosts(run_directory: Path, host_failures: list[str]) -> None:
     try:
         if host_failures:
             raise RunError(f"the run is void, because {host_failures[0]}")
-        if (status_path := run_directory / ADVISOR_DIRECTORY / STATUS_FILE).exists():
-            reject_host_failure(read_document(status_path, AdvisorStatus))
+        if status := find_advisor_status(run_directory):
+            reject_host_failure(status)
     except RunError:
         from gact.checks.run import check_run
 

@@ -4,18 +4,19 @@ import traceback
 from contextlib import suppress
 from pathlib import Path
 
-from gact.checks.results import PromiseResult
 from gact.durable_files import open_unsynced_directory
 from gact.errors import GactError
-from gact.evidence.layout import ADVISED_DIRECTORY, CONTROL_DIRECTORY
+from gact.evidence.layout import ADVISED_DIRECTORY, CONTROL_DIRECTORY, REPLICATES_DIRECTORY
 from gact.experiment.identity import compute_input_digest
 from gact.experiment.runtimes import execute_run
 from gact.experiment.trials import complete_trials
+from gact.runtime.sim.forks import ForkError
 from gact.spec.experiment import ExperimentSpec, Runtime, build_control_spec
-from gact.verdict.caveats import describe_advisor_failure
+from gact.verdict.caveats import describe_advisor_failure, describe_failed_fork
 from gact.verdict.document import build_verdict
 from gact.verdict.experiment import assess_directory
 from gact.verdict.pairs import list_pair_runs
+from gact.verdict.recorded import list_violations, read_violations
 from gact.verdict.results import DIMENSIONS, Verdict
 from gact.verdict.summary import compute_summary, load_summary
 
@@ -35,7 +36,7 @@ def list_verdict_findings(verdict: Verdict) -> Findings:
         for harm in reversed(verdict.harms)
         if harm.dimension == dimension and getattr(verdict, dimension) == "harmed"
     }
-    return _list_failures(verdict.promises) | harms
+    return list_violations(verdict.promises) | harms
 
 
 def run_for_findings(
@@ -51,7 +52,7 @@ def run_for_findings(
             execute_run(spec, advised, runtime, None, None, with_harm)
             if not with_harm:
                 summary = compute_summary(advised)
-                findings = _list_failures(summary.promises)
+                findings = list_violations(summary.promises)
                 if reason := describe_advisor_failure({ADVISED_DIRECTORY: summary}):
                     findings[ADVISOR_FAILURE] = reason
                 return findings
@@ -67,18 +68,25 @@ def run_for_findings(
                 )
                 execute_run(advised_run.spec, Path(directory, advised_run.path), runtime)
                 _link_control(control_run.spec, runtime, cache, Path(directory, control_run.path))
-            verdict = build_verdict(assess_directory(Path(directory), load_summary))
-            findings = _list_failures(verdict.control_promises) | list_verdict_findings(verdict)
+            verdict = build_verdict(assessment := assess_directory(Path(directory), load_summary))
+            findings = list_violations(verdict.control_promises) | list_verdict_findings(verdict)
+            if failed_fork := describe_failed_fork(assessment.arms):
+                findings[ERROR] = failed_fork
             if verdict.has_advisor_failed:
                 findings[ADVISOR_FAILURE] = "; ".join(verdict.untested_reasons)
             # A search discards `progress` under a weakened guard, which must not leave a pass.
             if verdict.reasons and findings.keys() <= {"progress"}:
                 findings[INCONCLUSIVE] = "; ".join(verdict.reasons.values())
             return findings
+        except ForkError as error:
+            description = str(error)
         except (GactError, OSError):
             raise
         except Exception:  # a schedule that crashes a node or a checker is a finding too
-            return {ERROR: traceback.format_exc(limit=-2)}
+            description = traceback.format_exc(limit=-2)
+        pairs = sorted(Path(directory).glob(f"{REPLICATES_DIRECTORY}/*"))
+        runs = advised, Path(directory, CONTROL_DIRECTORY), *pairs
+        return read_violations(runs) | {ERROR: description}
 
 
 def _link_control(
@@ -93,11 +101,3 @@ def _link_control(
             unfinished_directory.rename(run_directory)
     link.parent.mkdir(exist_ok=True)
     link.symlink_to(run_directory)
-
-
-def _list_failures(promises: dict[str, PromiseResult]) -> Findings:
-    return {
-        name: "; ".join(result.violations[:1])
-        for name, result in promises.items()
-        if result.status == "fail"
-    }

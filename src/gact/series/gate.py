@@ -43,10 +43,19 @@ def parse_conditions(texts: Sequence[str] | None, allowed: Sequence[str]) -> fro
 
 
 def list_gate_cases(outcome_set: OutcomeSet, min_advised_fraction: float) -> list[GateCase]:
-    return [
+    cases = [
         GateCase(item.key["scenario"], item.name, dict(_list_reasons(item, min_advised_fraction)))
         for item in compute_findings(outcome_set.outcomes)
     ]
+    # An experiment without a verdict is in no finding.
+    for item in (x for x in outcome_set.outcomes if x.failed_promises and not x.verdict):
+        reasons = {_FAILED_PROMISE: ", ".join(item.failed_promises)}
+        cases.append(GateCase(item.experiment.name, f"runs of {item.experiment.id}", reasons))
+    return cases
+
+
+def list_gate_failures(cases: Sequence[GateCase], conditions: Collection[str]) -> list[str]:
+    return [f"{case.name}: {text}" for case in cases for text in case.list_failures(conditions)]
 
 
 def _list_reasons(finding: PooledFinding, min_advised_fraction: float) -> Iterator[tuple[str, str]]:
@@ -65,7 +74,8 @@ def _list_reasons(finding: PooledFinding, min_advised_fraction: float) -> Iterat
             for name, verdict in verdicts
             if dimension in verdict.reasons
         )
-        yield "inconclusive", next(reasons, f"{open_names[0]} is undecided over the seeds")
+        default = finding.missing_result or f"{open_names[0]} is undecided over the seeds"
+        yield "inconclusive", next(reasons, default)
     for outcome in finding.outcomes:
         if reason := _describe_untested(outcome, min_advised_fraction):
             yield "untested", f"{outcome.experiment.id}: {reason}"

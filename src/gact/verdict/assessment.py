@@ -224,6 +224,7 @@ class Assessment:
 
     def _describe_missing_evidence(self, dimension: Dimension) -> str:
         reason = caveats.describe_advisor_failure(self.arms)
+        reason = reason or caveats.describe_failed_fork(self.arms)
         if name := self._find_arm(lambda arm: arm.promises["trace"].status == "fail"):
             reason = reason or f"trace fails in the {name} run, so advice may have acted unchecked"
         if dimension == "safety" and self.advised.is_durability_undecided:

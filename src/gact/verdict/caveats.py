@@ -6,6 +6,7 @@ from typing import get_args
 
 from gact.checks.results import ScheduleTable
 from gact.checks.scanning.faults import has_effect
+from gact.faults.episodes import plan_forks
 from gact.load.capacity import describe_capacity_warning
 from gact.spec.node_sets import format_node_set
 from gact.verdict.overload import HALT, OVERLOAD
@@ -21,7 +22,14 @@ def describe_advisor_failure(runs: dict[str, ArmSummary]) -> str:
         if run.advisor is not None and (run.advisor.has_failed or _has_unusable_hints(run)):
             location = "" if name == "advised" else f" in the {name} run"
             return f"the advisor failed{location}: {run.advisor.message}"
+        if failure := run.fork_advisor_failure:
+            return failure if name == "advised" else f"{failure} (of the {name} run)"
     return ""
+
+
+def describe_failed_fork(runs: dict[str, ArmSummary]) -> str:
+    errors = (f"{name} run: {x}" for name, run in runs.items() for x in run.failed_forks.values())
+    return next(errors, "")
 
 
 def _has_unusable_hints(run: ArmSummary) -> bool:
@@ -68,6 +76,11 @@ def list_warnings(runs: dict[str, ArmSummary]) -> Iterator[str]:
         yield problem
     if overload := describe_control_overload(runs.get("control")):
         yield overload
+    if failed_fork := describe_failed_fork(runs):
+        yield failed_fork
+    is_unforked = manifest.runtime == "sim" and not all(run.can_fork for run in runs.values())
+    if is_unforked and "control" in runs and plan_forks(manifest.spec):
+        yield "the advisor cannot be copied, so whole pairs replace the forks of its episodes"
     for name, run in runs.items():
         yield from (f"{name} run: {message}" for message in _list_evidence_warnings(run))
 
@@ -102,6 +115,8 @@ def _list_advice_warnings(advised: ArmSummary) -> Iterator[str]:
         yield f"ablation: guard.disabled_rules has {', '.join(spec.guard.disabled_rules)}"
     if advised.advisor is not None:
         yield from advised.advisor.list_warnings()
+    if advised.fork_advisor_failure and not (advised.advisor and advised.advisor.has_failed):
+        yield advised.fork_advisor_failure
     fraction = advised.metrics.advised_mode_fraction
     if spec.advisor.kind != "none" and fraction < RARELY_ADVISED_FRACTION:
         counts = summary.verdict_counts

@@ -1,7 +1,7 @@
 """The verdict of an experiment directory, computed from the recorded evidence of its runs."""
 
 import os
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from functools import partial
 from itertools import count
 from pathlib import Path
@@ -26,6 +26,7 @@ from gact.verdict.assessment import Assessment, assess_arms
 from gact.verdict.comparison import Pair
 from gact.verdict.document import build_verdict
 from gact.verdict.pairs import list_pair_runs
+from gact.verdict.recorded import retain_findings
 from gact.verdict.results import Verdict
 from gact.verdict.summary import ArmSummary, load_summary
 from gact.verdict.trials import add_pair_trials
@@ -39,9 +40,14 @@ def write_verdict(directory: Path) -> Verdict:
     return store_assessment(directory, assess_directory(directory, load_summary))
 
 
-def store_assessment(directory: Path, assessment: Assessment) -> Verdict:
-    """Write the time series and then the verdict. No run directory is read."""
-    verdict = build_verdict(assessment)
+def store_assessment(
+    directory: Path, assessment: Assessment, previous: Verdict | None = None
+) -> Verdict:
+    """Write the time series and then the verdict, which keeps the findings of `previous`.
+
+    No run directory is read.
+    """
+    verdict = retain_findings(previous, build_verdict(assessment))
     call_with_polars(partial(_write_series, directory, assessment.advised, assessment.control))
     write_document(directory / VERDICT_FILE, verdict)
     return verdict
@@ -58,26 +64,37 @@ def assess_directory(
     summarize_run: Callable[[Path], ArmSummary],
     thresholds: VerdictSpec | None = None,
     rechecks_trials: bool = False,
+    pair_directories: Mapping[str, Path] | None = None,
 ) -> Assessment:
-    """Read the replicate pairs in order, up to the first that is incomplete or not needed."""
+    """Read the replicate pairs in order, up to the first that is incomplete or not needed.
+
+    `pair_directories` replaces the pairs in `directory`. Its keys are their relative paths.
+    """
     advised = summarize_run(directory / ADVISED_DIRECTORY)
     spec = advised.manifest.spec
 
+    def get_run_directory(path: str) -> Path:
+        return (pair_directories or {}).get(path, directory / path)
+
+    def has_run(path: str) -> bool:
+        is_listed = pair_directories is None or path in pair_directories
+        return is_listed and (get_run_directory(path) / MANIFEST_FILE).exists()
+
     def load_run(path: str, expected: ExperimentSpec) -> ArmSummary:
-        run = summarize_run(directory / path)
+        run = summarize_run(run_directory := get_run_directory(path))
         if key := find_differing_key(run.manifest, expected, advised.manifest.runtime):
-            raise InputError(f"{directory / path} is a run of another experiment: {key} differs")
+            raise InputError(f"{run_directory} is a run of another experiment: {key} differs")
         return run
 
     def add_trials(paths: tuple[str, str], pair: Pair) -> Pair:
-        return add_pair_trials((directory / paths[0], directory / paths[1]), pair, rechecks_trials)
+        directories = get_run_directory(paths[0]), get_run_directory(paths[1])
+        return add_pair_trials(directories, pair, rechecks_trials)
 
     def iterate_pairs() -> Iterator[Pair]:
         for index in count(1):
-            paths = [directory / path for path in get_pair_paths(index)]
-            if not all((path / MANIFEST_FILE).exists() for path in paths):
+            if not all(map(has_run, paths := get_pair_paths(index))):
                 return
-            own = read_manifest(paths[0]).spec
+            own = read_manifest(get_run_directory(paths[0])).spec
             duration_s = min(own.duration_s, spec.duration_s)
             seed = own.advisor.seed if spec.advisor.seed is None else None
             first, second = list_pair_runs(spec, index, duration_s, advisor_seed=seed)

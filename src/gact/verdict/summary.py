@@ -18,9 +18,13 @@ from gact.checks.results import AdviceInForce, AdviceSummary, PromiseResult, Rec
 from gact.checks.run import check_replay, check_run
 from gact.durable_files import write_durably
 from gact.errors import GactError
-from gact.evidence.advisor_status import ADVISOR_DIRECTORY, STATUS_FILE, AdvisorStatus
-from gact.evidence.documents import read_document
-from gact.evidence.forks import REFUSAL_KEY, list_fork_directories
+from gact.evidence.advisor_status import AdvisorStatus, find_advisor_status
+from gact.evidence.forks import (
+    ADVISOR_FAILURE_PREFIX,
+    FAILED_FORKS_KEY,
+    REFUSAL_KEY,
+    list_fork_directories,
+)
 from gact.evidence.integrity import compute_run_digest
 from gact.evidence.layout import ARM_SUMMARY_FILE
 from gact.evidence.manifest import Manifest, get_versions
@@ -36,10 +40,11 @@ ModeCell = tuple[int, int, int, float]  # a row of modes.parquet
 
 
 class ForkSummary(Struct, frozen=True):
+    name: str
     trace_digest: str
     samples: list[EpisodeSample]
     promises: dict[str, PromiseResult]
-    has_advisor_failed: bool
+    advisor: AdvisorStatus | None
 
 
 class ArmSummary(Struct, frozen=True, kw_only=True):
@@ -64,7 +69,9 @@ class ArmSummary(Struct, frozen=True, kw_only=True):
     recoveries: tuple[Recovery, ...]
     byzantine_action_counts: tuple[int, ...]
     samples: list[EpisodeSample]
-    can_fork: bool  # False: it is live, or its advisor cannot be copied or failed in a fork
+    can_fork: bool  # False: it is live, or its advisor cannot be copied
+    fork_advisor_failure: str = ""  # describes the first failure of the advisor in a fork
+    failed_forks: dict[str, str] = {}  # the errors of the planned ones that it lacks, by name
     commit_times_us: list[int]  # by height, for the checks of later forks
     commit_rounds: list[int]
     trial_digests: dict[str, str] = {}  # the trace digests of those that were added, by name
@@ -144,7 +151,7 @@ def compute_summary(run_directory: Path, thresholds: VerdictSpec | None = None) 
         code_digest=get_versions().code_digest,
         evidence_digest=compute_run_digest(run_directory),
         manifest=run.manifest,
-        advisor=_read_advisor_status(run_directory),
+        advisor=find_advisor_status(run_directory),
         promises=run.promises,
         progress_deadline_us=run.progress_deadline_us,
         max_untrusted_count=run.max_untrusted_count,
@@ -160,7 +167,8 @@ def compute_summary(run_directory: Path, thresholds: VerdictSpec | None = None) 
         recoveries=run.recoveries,
         byzantine_action_counts=run.byzantine_action_counts,
         samples=measure_episodes(run),
-        can_fork=run.manifest.runtime == "sim" and REFUSAL_KEY not in run.manifest.runtime_details,
+        can_fork=run.manifest.runtime == "sim",
+        failed_forks=run.manifest.runtime_details.get(FAILED_FORKS_KEY, {}),
         commit_times_us=commit_times_us,
         commit_rounds=run.commit_rounds,
         series=tabulate_series(run, phases),
@@ -172,32 +180,42 @@ def compute_summary(run_directory: Path, thresholds: VerdictSpec | None = None) 
         advice_in_force=run.advice.list_advice_in_force(),
         mode_cells=_list_mode_cells(run.advice, spec.cluster.node_count),
     )
-    return add_forks(summary, forks)
+    return add_forks(summary, forks, run.manifest.runtime_details.get(REFUSAL_KEY))
 
 
 def summarize_fork(directory: Path, past_commit_times_us: Sequence[int]) -> ForkSummary:
     """Raise GactError if its evidence is damaged."""
-    fork, status = check_fork(directory, past_commit_times_us), _read_advisor_status(directory)
-    has_failed = bool(status and status.has_failed)
-    samples = [] if has_failed else measure_episodes(fork)
-    return ForkSummary(fork.manifest.trace.digest, samples, fork.promises, has_failed)
+    fork, status = check_fork(directory, past_commit_times_us), find_advisor_status(directory)
+    digest = fork.manifest.trace.digest
+    return ForkSummary(directory.name, digest, measure_episodes(fork), fork.promises, status)
 
 
-def add_forks(run: ArmSummary, forks: Iterable[ForkSummary]) -> ArmSummary:
-    """If an advisor has failed in a fork, only whole runs show whether its copy is the cause."""
-    samples, promises, can_fork = list(run.samples), dict(run.promises), run.can_fork
+def add_forks(run: ArmSummary, forks: Iterable[ForkSummary], refusal: object = None) -> ArmSummary:
+    """Each fork counts as its run does, also if its advisor has failed.
+
+    `refusal` is the stored reason why the run gets no further fork.
+    """
+    samples, promises, failed_forks = list(run.samples), dict(run.promises), dict(run.failed_forks)
+    failures = [run.fork_advisor_failure]
     for fork in forks:
         samples += fork.samples
-        can_fork &= not fork.has_advisor_failed
+        failed_forks.pop(fork.name, None)
+        if fork.advisor and fork.advisor.has_failed:
+            location = f"in the fork {fork.name}"
+            failures.append(f"{ADVISOR_FAILURE_PREFIX} {location}: {fork.advisor.message}")
         for name, result in fork.promises.items():
             if result.status == "fail" != promises[name].status:
                 promises[name] = result
-    return replace(run, samples=samples, promises=promises, can_fork=can_fork)
-
-
-def _read_advisor_status(run_directory: Path) -> AdvisorStatus | None:
-    path = run_directory / ADVISOR_DIRECTORY / STATUS_FILE
-    return read_document(path, AdvisorStatus) if path.exists() else None
+    if str(refusal).startswith(ADVISOR_FAILURE_PREFIX):
+        failures.append(str(refusal))
+    return replace(
+        run,
+        samples=samples,
+        promises=promises,
+        can_fork=run.can_fork and refusal is None,
+        fork_advisor_failure=next(filter(None, failures), ""),
+        failed_forks=failed_forks,
+    )
 
 
 def _list_mode_cells(advice: AdviceStatistics, node_count: int) -> list[ModeCell]:

@@ -99,11 +99,12 @@ def _add_trials(
                 )
             except GactError as error:
                 lost_evidence.append(str(error))
-    run = add_forks(run, forks.values())
+    path = run_directory / TRIALS_DIRECTORY / REFUSAL_FILE
+    refusal = path.read_text(errors="replace").strip() if path.exists() else None
+    run = add_forks(run, forks.values(), refusal)
     return replace(
         run,
         lost_evidence=lost_evidence,
-        can_fork=run.can_fork and not (run_directory / TRIALS_DIRECTORY / REFUSAL_FILE).exists(),
         trial_digests={name: item.trace_digest for name, item in forks.items()},
     )
 

@@ -6,7 +6,7 @@ journal/pooled-findings.md has the rules that were tried, with their error rates
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from functools import cached_property
-from itertools import chain
+from itertools import chain, product
 from statistics import fmean
 from typing import Any, NamedTuple
 
@@ -111,6 +111,7 @@ class PooledFinding(Struct, frozen=True, kw_only=True, dict=True):
     outcomes: list[ExperimentOutcome]
     decision: PooledStatuses  # never better than that of a node count
     decisions_by_node_count: dict[int, PooledStatuses]
+    missing_result: str = ""  # names an experiment that has started, but lacks its result
 
     @cached_property
     def group(self) -> EffectGroup | None:
@@ -191,30 +192,36 @@ class PooledFinding(Struct, frozen=True, kw_only=True, dict=True):
         return sum(status in list_statuses(item.verdict) for item in self.outcomes if item.verdict)
 
     def list_failed_promises(self) -> list[str]:
-        verdicts = (item.verdict for item in self.outcomes if item.verdict)
-        return sorted({name for verdict in verdicts for name in verdict.list_failed_promises()})
+        return sorted({name for item in self.outcomes for name in item.failed_promises})
 
 
 def compute_findings(
     outcomes: Sequence[ExperimentOutcome], labels: dict[str, Labels] | None = None
 ) -> list[PooledFinding]:
     labels = labels or build_labels(outcome.experiment for outcome in outcomes)
-    interrupted_keys = [
-        labels[item.id]._asdict() | {"guard": item.guard_label, "runtime": item.runtime}
-        for item in (outcome.experiment for outcome in outcomes if outcome.is_interrupted)
+    unfinished = [
+        (labels[x.id]._asdict() | {"guard": x.guard_label, "runtime": x.runtime}, x.spec, outcome)
+        for outcome in outcomes
+        if outcome.status != "finished" and (x := outcome.experiment).spec
     ]
     findings = []
     for key, members in group_outcomes(outcomes, labels, ("scenario", "advisor")):
         decision, decisions_by_node_count = decide_experiments(_list_experiments(members))
-        if key in interrupted_keys:  # harmful advice can prolong a run, so the others are biased
-            statuses = decision.statuses
-            statuses.update({x: "inconclusive" for x in DIMENSIONS if statuses[x] == "unharmed"})
+        missing_result = ""
+        # Harmful advice can prolong or end a job, so the other experiments do not represent these.
+        for spec, outcome in ((spec, x) for own_key, spec, x in unfinished if own_key == key):
+            parts = decision, decisions_by_node_count.get(spec.cluster.node_count, decision)
+            for dimension, part in product(outcome.list_open_dimensions(), parts):
+                if part.statuses[dimension] == "unharmed":
+                    part.statuses[dimension] = "inconclusive"
+                    missing_result = f"{outcome.experiment.id}: {outcome.error or 'it is pending'}"
         findings.append(
             PooledFinding(
                 key=key,
                 outcomes=members,
                 decision=decision,
                 decisions_by_node_count=decisions_by_node_count,
+                missing_result=missing_result,
             )
         )
     return findings

@@ -10,6 +10,7 @@ class JobGraph:
     def __init__(self, jobs: Sequence[Job]) -> None:
         """`jobs` are in dependency order. A dependency that is not among them has finished."""
         self.unfinished = {job.id: job for job in jobs}
+        self.verdict_ids = {job.id for job in jobs if job.kind == "verdict"}
         self.speculative: dict[str, Job] = {}  # pairs that a verdict may need later
         self.finished_ids: set[str] = set()
         self.failures: dict[str, JobFailure] = {}

@@ -22,7 +22,7 @@ from gact.campaign.backends.execution import describe_failure
 from gact.campaign.estimates.forecast import Forecast
 from gact.campaign.jobs import Job, JobFailure, JobResult
 from gact.campaign.layout import MISMATCH_SUFFIX, PROGRESS_FILE, PROVISIONAL_VERDICT_FILE
-from gact.campaign.progress import CampaignProgress
+from gact.campaign.progress import CampaignProgress, read_progress
 from gact.campaign.scheduling.checkpoints import CheckpointBudget
 from gact.campaign.scheduling.deadline import find_tightened_bound
 from gact.campaign.scheduling.hosts import LOCAL_HOST_ID, Attempt
@@ -83,7 +83,9 @@ class Supervisor:
         self._cpu_s = defaultdict[str, float](float)
         self._fraction = 0.0
         self._is_disk_full = self._has_reached_deadline = False
-        self._interrupted_ids: tuple[str, ...] = ()
+        previous = read_progress(directory)
+        started_ids = {*previous.interrupted_ids, *previous.running}
+        self._started_ids = started_ids & scheduler.graph.unfinished.keys()
         self._worker_wait_s = 0.0
         self._start_s = self._last_update_s = time.monotonic()
 
@@ -124,7 +126,6 @@ class Supervisor:
             scheduler.limit_duration(remaining_s / slowdown)
         if remaining_s <= 0 or not (scheduler.attempts or scheduler.get_next_job()):
             self._has_reached_deadline = True
-            self._interrupted_ids = tuple(scheduler.attempts)
         return self._has_reached_deadline
 
     def _measure_free_bytes(self) -> int:
@@ -167,6 +168,8 @@ class Supervisor:
             self._record_failure(attempt, describe_failure(error))
             return
         self._executions[attempt] = execution
+        if attempt.job.kind == "run" and attempt.job.id in self._scheduler.graph.unfinished:
+            self._started_ids.add(attempt.job.id)
         self._subscribe(execution.end, attempt, self._handle_end)
 
     def _stop_cancelled_attempts(self) -> None:
@@ -226,8 +229,9 @@ class Supervisor:
             required, speculative = self._pairs.list_missing_runs(job)
             idle_count = self._scheduler.count_idle_cores() + 1 - len(required)  # with its own
             required += self._trials.list_jobs(job, idle_count)
-            bound = None
-            if self._scheduler.deadline and (verdict := result.provisional_verdict):
+            bound, verdict, deadline = None, result.provisional_verdict, self._scheduler.deadline
+            # A later job may fail. `read_outcomes` finds the violations itself, but no harm.
+            if verdict and (deadline or verdict.harms or verdict.has_failed_promise):
                 bound = find_tightened_bound(verdict)
                 with suppress(OSError):  # the verdict job's next attempt reports a full disk
                     path = self._directory / job.directory / PROVISIONAL_VERDICT_FILE
@@ -332,16 +336,19 @@ class Supervisor:
         if remaining_s is not None:
             self._scheduler.remaining_s = remaining_s
             self._fraction = max(self._fraction, elapsed_s / (elapsed_s + remaining_s))
+        graph = self._scheduler.graph
+        running = {attempt.job.id: attempt.fraction for attempt in self._executions}
         return CampaignProgress(
             elapsed_s=elapsed_s,
             remaining_s=remaining_s,
             fraction=self._fraction,
-            running={attempt.job.id: attempt.fraction for attempt in self._executions},
-            failures=dict(self._scheduler.graph.failures),
+            running=running,
+            failures=dict(graph.failures),
             retry_count=self._retry_count,
             cpu_s=dict(self._cpu_s),
             has_reached_deadline=self._has_reached_deadline,
-            interrupted_ids=self._interrupted_ids,
+            interrupted_ids=tuple(sorted(self._started_ids - graph.finished_ids - running.keys())),
+            unfinished_verdict_ids=tuple(sorted(graph.verdict_ids - graph.finished_ids)),
         )
 
     def _report_progress(self) -> None:

@@ -82,6 +82,9 @@ class CheckpointWriter:
         start_cpu_s = time.process_time()
         if self._free_bytes <= 0 or start_cpu_s - self._last_cpu_s < cost_ratio * self._cost_s:
             return
+        process = simulation.advisor and simulation.advisor.source.process
+        if process and process.status.has_failed:  # the trials would inherit a killed copy's end
+            return
         if measure_free_bytes(self._directory) < _MIN_FREE_BYTES:
             return
         path = self._directory / f"{simulation.now_us}{CHECKPOINT_SUFFIX}"

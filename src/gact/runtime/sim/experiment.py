@@ -1,9 +1,9 @@
 """One arm of an experiment in virtual time."""
 
-import shutil
 import time
 from collections.abc import Callable, Sequence
 from contextlib import AbstractContextManager, ExitStack, closing
+from functools import partial
 from math import inf
 from pathlib import Path
 
@@ -13,23 +13,26 @@ from gact.advisors.hosting.builtin import AnswerFunction
 from gact.advisors.hosting.sim import open_sim_advisor
 from gact.advisors.status import AdvisorCopyError
 from gact.errors import InputError
-from gact.evidence.forks import MAX_ADVISOR_DRAW_COUNT, REFUSAL_KEY, ForkId, iterate_fork_ids
-from gact.evidence.layout import CHECKPOINTS_DIRECTORY, FORKS_DIRECTORY
+from gact.evidence.forks import (
+    FAILED_FORKS_KEY,
+    MAX_ADVISOR_DRAW_COUNT,
+    REFUSAL_KEY,
+    ForkId,
+    iterate_fork_ids,
+)
 from gact.evidence.manifest import Manifest, write_manifest
 from gact.faults.episodes import list_episodes
 from gact.faults.fork_times import group_forks_by_time
 from gact.runtime.protocol import describe_protocol
 from gact.runtime.sim.checkpoints import LIKELY_COST_RATIO, UNLIKELY_COST_RATIO, CheckpointWriter
 from gact.runtime.sim.copying import GraphCopier
-from gact.runtime.sim.forks import ForkRunner, branch_advisor
+from gact.runtime.sim.forks import ForkError, ForkRunner, branch_advisor
 from gact.runtime.sim.simulation import Simulation
 from gact.spec.experiment import ExperimentSpec, build_cluster_config
 from gact.spec.simulator import ForksSpec
 from gact.system import measure_cpu_s
 from gact.trace.archive import ArchiveRecorder
 from gact.trace.recorder import Recorder
-
-_REFUSAL_WARNING = "its advisor cannot be copied, so whole pairs replace the forks of its episodes"
 
 
 class SimRun(AbstractContextManager["SimRun"]):
@@ -68,6 +71,7 @@ class SimRun(AbstractContextManager["SimRun"]):
     ) -> Manifest:
         """Also run `forks`, unless the advisor cannot be copied. They do not affect this run.
 
+        The manifest names those that failed, so that the verdict requests them again.
         With `keeps_checkpoints`, further forks can follow cheaply.
         """
         simulation, advisor = self.simulation, self.simulation.advisor
@@ -78,13 +82,12 @@ class SimRun(AbstractContextManager["SimRun"]):
             specs = (replace(self._spec, replicate=x + 1) for x in range(MAX_ADVISOR_DRAW_COUNT))
             advisor.source.process.record_seed_use(item.select_advisor_seed() for item in specs)
         try:
-            if advisor and (groups or keeps_checkpoints) and not advisor.source.can_copy:
+            # Trials may be added to a run without forks too. An isolated advisor then starts again.
+            if advisor and not (advisor.source.can_copy or self._spec.advisor.is_isolated):
                 raise AdvisorCopyError("the advisor is not isolated")
             self._run_forks(groups, keeps_checkpoints, report_progress)
-        except AdvisorCopyError:
-            for name in (FORKS_DIRECTORY, CHECKPOINTS_DIRECTORY):
-                shutil.rmtree(self.run_directory / name, ignore_errors=True)
-            self._details = {REFUSAL_KEY: True, "warnings": [_REFUSAL_WARNING] * bool(groups)}
+        except AdvisorCopyError as error:
+            self._details[REFUSAL_KEY] = str(error)
         simulation.run_until_drained(report_progress)
         return self.finish_run()
 
@@ -97,15 +100,20 @@ class SimRun(AbstractContextManager["SimRun"]):
         spec, simulation = self._spec, self.simulation
         runner, checkpoints = ForkRunner(spec), CheckpointWriter(spec, self.run_directory)
         episodes = list_episodes(spec) if keeps_checkpoints else []
+        errors: dict[str, str] = {}
         for time_us in sorted({*groups, *(1_000_000 * item.fork_time_s for item in episodes)}):
             cost_ratio = LIKELY_COST_RATIO if time_us in groups else UNLIKELY_COST_RATIO
             checkpoints.run_to_fork(
                 simulation, time_us, cost_ratio if keeps_checkpoints else inf, report_progress
             )
             for fork_id in groups.get(time_us, ()):
-                branch = branch_advisor(spec, simulation.advisor, fork_id)
+                branch = partial(branch_advisor, spec, simulation.advisor, fork_id)
                 directory = fork_id.get_directory(self.run_directory)
-                runner.run_fork(simulation, fork_id, directory, branch)
+                try:
+                    runner.run_fork(simulation, fork_id, directory, branch)
+                except ForkError as error:
+                    errors[fork_id.name] = str(error)
+                    self._details[FAILED_FORKS_KEY] = errors
                 self._resources["fork_cpu_s"] = runner.cpu_s
         if checkpoints.cpu_s:
             self._resources["checkpoint_cpu_s"] = checkpoints.cpu_s

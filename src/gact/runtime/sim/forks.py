@@ -6,13 +6,14 @@ parent's caches, and so the run itself, exactly as they are without forks.
 
 import gc
 import os
+import shutil
 import signal
 import traceback
 from collections.abc import Callable
 from contextlib import AbstractContextManager, closing, nullcontext
 from functools import cached_property, partial
 from pathlib import Path
-from resource import struct_rusage
+from typing import NamedTuple
 
 import numpy.ma
 import numpy.random  # noqa: F401 (otherwise each fork imports both)
@@ -21,7 +22,8 @@ from msgspec.structs import replace
 from gact.advisors.hosting.sim import SimAdvisor
 from gact.advisors.status import AdvisorCopyError
 from gact.errors import RunError
-from gact.evidence.forks import ForkId
+from gact.evidence.advisor_status import find_advisor_status
+from gact.evidence.forks import ADVISOR_FAILURE_PREFIX, ForkId
 from gact.evidence.manifest import Manifest, write_manifest
 from gact.evidence.protocol import ProtocolConstants
 from gact.faults.episodes import Episode
@@ -35,7 +37,24 @@ from gact.trace.archive import ArchiveRecorder
 # An advisor's part of a fork. The parent enters it, and the child calls its value first.
 Branch = AbstractContextManager[Callable[[], None] | None]
 
+MAX_ATTEMPT_COUNT = 3  # of a run or a fork whose process or advisor is killed
 _COPY_EXIT_STATUS = 2
+
+
+class ForkError(RunError):
+    """A fork's process failed in each attempt. The simulation that it was forked from is intact."""
+
+
+class _ChildResult(NamedTuple):
+    exit_code: int
+    error: str
+    cpu_s: float
+
+
+def reject_failed_copy(directory: Path) -> None:
+    """Raise AdvisorCopyError if the new process of the advisor in `directory` has failed."""
+    if (status := find_advisor_status(directory)) and status.has_failed:
+        raise AdvisorCopyError(f"{ADVISOR_FAILURE_PREFIX} in a new process: {status.message}")
 
 
 def branch_advisor(spec: ExperimentSpec, advisor: SimAdvisor | None, fork_id: ForkId) -> Branch:
@@ -65,14 +84,40 @@ class ForkRunner:
         self._spec = spec
 
     def run_fork(
-        self, simulation: Simulation, fork_id: ForkId, directory: Path, branch: Branch
+        self,
+        simulation: Simulation,
+        fork_id: ForkId,
+        directory: Path,
+        create_branch: Callable[[], Branch],
     ) -> None:
-        """Fork `simulation` now. Raise AdvisorCopyError if the advisor cannot be copied."""
+        """Fork `simulation` now, and again if the fork's process fails or its advisor is killed.
+
+        Any other failure of the advisor is a result, which the fork's status records.
+        After ForkError, or AdvisorCopyError if the advisor cannot be copied, `directory` is absent.
+        """
         episode = EpisodeIndex(self._spec)[fork_id.start_s]
-        arguments = simulation, episode, fork_id, directory, self._protocol
-        with branch as prepare_advisor:
-            usage = _call_in_child(partial(self._record_fork, *arguments, prepare_advisor))
-        self.cpu_s += usage.ru_utime + usage.ru_stime
+        record_fork = partial(
+            self._record_fork, simulation, episode, fork_id, directory, self._protocol
+        )
+        is_failure_inherited = bool(simulation.advisor and simulation.advisor.source.has_failed)
+        for _ in range(MAX_ATTEMPT_COUNT):
+            shutil.rmtree(directory, ignore_errors=True)
+            with create_branch() as prepare_advisor:
+                result = _call_in_child(partial(record_fork, prepare_advisor))
+            self.cpu_s += result.cpu_s
+            status = None if is_failure_inherited else find_advisor_status(directory)
+            if result.exit_code in (0, _COPY_EXIT_STATUS) and not (status and status.is_killed):
+                break
+        if result.exit_code == 0:
+            return
+        try:
+            if result.exit_code == _COPY_EXIT_STATUS:
+                reject_failed_copy(directory)
+                raise AdvisorCopyError(result.error)
+            cause = result.error or f"its exit code is {result.exit_code}"
+            raise ForkError(f"the fork {fork_id.name} of the simulation failed: {cause}")
+        finally:
+            shutil.rmtree(directory, ignore_errors=True)
 
     @cached_property
     def _protocol(self) -> ProtocolConstants:
@@ -109,8 +154,7 @@ class ForkRunner:
         write_manifest(directory, record.complete_manifest(manifest), is_indented=False)
 
 
-def _call_in_child(function: Callable[[], None]) -> struct_rusage:
-    """Raise RunError with the child's exception, or with its exit status."""
+def _call_in_child(function: Callable[[], None]) -> _ChildResult:
     read_descriptor, write_descriptor = os.pipe()
     with open(read_descriptor, "rb") as reader, open(write_descriptor, "wb", 0) as writer:
         if (process_id := os.fork()) == 0:
@@ -134,9 +178,4 @@ def _call_in_child(function: Callable[[], None]) -> struct_rusage:
             raise
         finally:
             _, status, usage = os.wait4(process_id, 0)
-    if os.waitstatus_to_exitcode(status) == _COPY_EXIT_STATUS:
-        raise AdvisorCopyError(error)
-    if status:
-        cause = error or f"its exit code is {os.waitstatus_to_exitcode(status)}"
-        raise RunError(f"a fork of the simulation failed: {cause}")
-    return usage
+    return _ChildResult(os.waitstatus_to_exitcode(status), error, usage.ru_utime + usage.ru_stime)

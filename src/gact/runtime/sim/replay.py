@@ -38,7 +38,7 @@ def replay_sim(
     def replay_fork(simulation: Simulation, fork_id: ForkId) -> None:
         recorded, replayed = map(fork_id.get_directory, (run_directory, output_directory))
         branch = nullcontext(partial(replay_answers, simulation, spec, recorded))
-        runner.run_fork(simulation, fork_id, replayed, branch)
+        runner.run_fork(simulation, fork_id, replayed, lambda: branch)
 
     with open_unsynced_directory("gact-replay-") as name:
         output_directory, previous_us = Path(name), 0

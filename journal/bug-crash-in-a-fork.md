@@ -1,0 +1,17 @@
+# A crash in a fork abandoned its run
+
+**Found by** a model that tested the verdict, with an injected exception.
+
+**How it showed.** `gact explore --harm` ended with exit status 3 and stored no finding. The run that the fork came from
+was abandoned too, with any violation in it.
+
+**Cause.** The child's exception became a `RunError` in the middle of the parent's run, and `explore` takes a `RunError`
+for a failure of the host.
+
+**Fix.** A fork that fails three times raises `ForkError`. Its run names it in the manifest and continues. The verdict
+requests it again as a trial, whose failure is an error of that job. If nothing requests it, the verdict is
+`inconclusive` and quotes the error. `explore` stores the error beside the violations of the finished runs.
+
+**Test.** `test_crash_in_a_fork_is_a_finding_beside_the_violation_of_its_run`, with and without an advisor.
+
+**Cost.** A deterministic crash is computed three times in the run, and three times in each attempt of its trial.
