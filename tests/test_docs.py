@@ -6,6 +6,7 @@ import re
 import subprocess
 import sys
 from pathlib import Path
+from xml.etree import ElementTree
 
 import msgspec
 import pytest
@@ -91,6 +92,26 @@ def test_nightly_script_rejects_a_batched_model_whose_hints_become_illegal(tmp_p
     assert result.returncode == 1 and "untested" in result.stderr
     assert re.search(r"the time in advised mode went from \d+% to 0%", result.stdout)
     assert (tmp_path / "trend/trend.html").exists()
+
+
+def test_nightly_script_runs_under_cron_and_leaves_no_passing_report_after_an_error(tmp_path):
+    directory = tmp_path / "lab"
+    directory.mkdir()
+    (tmp_path / "gact/.venv").mkdir(parents=True)
+    (tmp_path / "gact/.venv/bin").symlink_to(Path(sys.executable).parent)
+    (directory / "model.toml").write_text("duration_s = 15\nload.rate_per_s = 100\n")
+    (directory / "nightly.sh").write_text(list_code_blocks("nights", "sh")[0])
+    campaign = list_code_blocks("nights", "toml")[0].replace('"1-5"', "[1]")
+    command = list_code_blocks("nights", "text")[0].split(maxsplit=5)[5].strip()
+    environment = {"HOME": str(tmp_path), "PATH": "/usr/bin:/bin"}
+    # The second attempt has the directory of the first, with its passing report.
+    for text, name, status in ((campaign, "a", 0), ("typo", "a", 2), ("typo", "b", 2)):
+        (directory / "night.toml").write_text(text)
+        arguments = ["sh", "-c", f"{command} {name}"]
+        result = subprocess.run(arguments, env=environment, capture_output=True, text=True)
+        assert result.returncode == status, result.stderr
+        errors = ElementTree.parse(directory / "junit.xml").findall(".//error")
+        assert bool(errors) == bool(status)
 
 
 def test_tutorial_commands_give_the_described_results(tmp_path):

@@ -1,4 +1,6 @@
 import csv
+import json
+import os
 import shutil
 import subprocess
 from xml.etree import ElementTree
@@ -8,6 +10,8 @@ import tomli_w
 from playwright.sync_api import expect
 
 from gact.errors import EvidenceError
+from gact.evidence.documents import hash_table
+from gact.experiment.output import lock_output_directory
 from gact.experiment.recheck import recheck_experiment
 from gact.series.nights import NIGHT_FILE, load_nights
 from tests.campaign.support import read_files, run_gact, write_campaign
@@ -116,6 +120,67 @@ def test_summary_follows_the_verdicts_and_survives_damage(nights, tmp_path):
     assert (summary.findings, summary.unfinished_count) == ([], 3)
     result = run_gact("compare", nights[1], copy, "--fail-on", "regression", exit_status=3)
     assert "3 experiments without a result" in result.stderr
+
+
+def test_paths_without_results_block_no_other_night(nights, tmp_path):
+    stray, unrelated, unstarted = (tmp_path / name for name in ("notes.txt", "plots", "failed"))
+    stray.touch()
+    unrelated.mkdir()
+    with lock_output_directory(unstarted, "campaign.json"):
+        pass
+    paths = *nights[:2], stray, unrelated, unstarted
+    trend = "trend", *paths, "-o", tmp_path, "--fail-on", "regression"
+    assert "failed is the latest night" in run_gact(*trend, exit_status=3).stderr
+    os.utime(unstarted, (1, 1))
+    for result in (run_gact(*trend), run_gact("prune", *paths, "--dry-run")):
+        assert result.stderr.count("skipped: ") == 3
+    run_gact(*trend, tmp_path / "misspelled", exit_status=2)
+    run_gact("prune", stray, exit_status=2)
+
+
+def test_night_that_shares_nothing_does_not_pass(nights, tmp_path):
+    run_gact("campaign", write_campaign(tmp_path), "-o", tmp_path / "other")
+    arguments = nights[0], tmp_path / "other", "--fail-on", "regression"
+    result = run_gact("trend", *arguments, "-o", tmp_path, exit_status=3)
+    assert "No regression" not in result.stdout
+    assert "no earlier night tested its settings" in result.stdout
+    assert "tested no finding" in run_gact("compare", *arguments, exit_status=3).stderr
+
+
+def test_summary_of_format_1_is_recomputed_and_keeps_its_start_time(nights, tmp_path):
+    copy = shutil.copytree(nights[0], tmp_path / "copy", symlinks=True)
+    [expected] = load_nights([copy])
+    table = json.loads((copy / NIGHT_FILE).read_text())
+    del table["checksum"], table["pending_identities"]
+    table |= {"format_version": 1, "start_time_s": 5.0, "findings": [{"name": "old"}]}
+    (copy / NIGHT_FILE).write_text(json.dumps(table | {"checksum": hash_table(table)}))
+    [summary] = load_nights([copy])
+    assert (summary.start_time_s, summary.findings) == (5, expected.findings)
+
+
+def test_summary_follows_a_provisional_verdict(nights, tmp_path):
+    copy = shutil.copytree(nights[0], tmp_path / "copy", symlinks=True)
+    paths = sorted(copy.glob("experiments/*/verdict.json"))
+    content = paths[0].read_bytes()
+    for path in paths:
+        path.unlink()
+    assert load_nights([copy])[0].findings == []
+    paths[0].with_name("provisional.json").write_bytes(content)
+    assert len(load_nights([copy])[0].findings) == 1
+
+
+def test_run_from_the_store_does_not_date_its_night(tmp_path):
+    path = tmp_path / "campaign.toml"
+    settings = {"duration_s": 3, "load.rate_per_s": 50, "advisor.kind": "none"}
+    entry = {"name": "control", "set": settings}
+    path.write_text(tomli_w.dumps({"runtime": "sim", "experiments": [entry]}))
+    run_gact("campaign", path, "-o", tmp_path / "first")
+    for manifest_path in (tmp_path / "first").rglob("manifest.json"):
+        os.utime(manifest_path, (1, 1))
+    run_gact("campaign", path, "-o", tmp_path / "second")
+    [manifest_path] = tmp_path.glob("second/experiments/*/advised/manifest.json")
+    assert manifest_path.stat().st_mtime == 1
+    assert load_nights([tmp_path / "second"])[0].start_time_s > 1
 
 
 def test_campaign_without_applied_advice_fails_only_as_untested(tmp_path):

@@ -29,15 +29,17 @@ def prune_evidence(
     failures and undecided results.
     """
     from gact.campaign.store import delete_unused_entries, get_default_store_directory
+    from gact.cli.gate import print_skipped_paths
     from gact.experiment.output import lock_output_directory
-    from gact.series.nights import load_nights
+    from gact.series.nights import select_nights
     from gact.series.retention import list_prunable_files, prune_runs
 
-    directories = list(dict.fromkeys(directory.resolve() for directory in directories))
+    nights, skipped = select_nights(directories)
+    print_skipped_paths(skipped)
     latest_start_s = time.time() - min_age_days * _SECONDS_PER_DAY
     with ExitStack() as locks:
         files_by_run: dict[Path, list[Path]] = {}
-        for directory, night in zip(directories, load_nights(directories), strict=True):
+        for directory, night in nights.items():
             if night.start_time_s <= latest_start_s:
                 if night.is_campaign:
                     locks.enter_context(lock_output_directory(directory, PLAN_FILE))
@@ -50,7 +52,7 @@ def prune_evidence(
         can_ask = bool(files_by_run) and not is_confirmed and sys.stdin.isatty()
         if not dry_run and (is_confirmed or (can_ask and typer.confirm(f"Delete {total}?"))):
             prune_runs(files_by_run)
-            for store_directory in set(map(get_default_store_directory, directories)):
+            for store_directory in set(map(get_default_store_directory, nights)):
                 delete_unused_entries(store_directory)
             print(f"Deleted {total}.")
         else:

@@ -1,5 +1,6 @@
 """`gact report` and `gact compare`."""
 
+import sys
 from pathlib import Path
 from typing import Annotated
 
@@ -51,13 +52,13 @@ def compare_results(
     """Compare runs, campaigns, advisors or guard policies."""
     import msgspec
 
-    from gact.cli.gate import apply_regression_gate
+    from gact.cli.gate import apply_regression_gate, print_changes
     from gact.report.comparison import compare_directories
     from gact.report.comparison_text import format_comparison
     from gact.report.designs import compare_design_directories
     from gact.report.designs_text import format_designs
     from gact.report.trade_off_figure import write_figure
-    from gact.series.changes import list_changes
+    from gact.series.changes import compare_nights
     from gact.series.gate import REGRESSION, parse_conditions
     from gact.series.nights import load_nights
 
@@ -90,4 +91,7 @@ def compare_results(
     print(msgspec.json.encode(result).decode() if as_json else escape_controls(text))
     if fail_on:
         first, second = load_nights(directories)
-        apply_regression_gate(directories[1], second, list_changes(first, second))
+        gated = compare_nights(first, second)
+        omitted = [x for x in gated.changes if x.kind in ("unconfirmed", "not compared")]
+        print_changes(omitted, sys.stderr)
+        apply_regression_gate(directories[1], second, gated)

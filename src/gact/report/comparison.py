@@ -1,6 +1,6 @@
 """What changed between two runs, or between two campaigns."""
 
-from collections.abc import Mapping
+from collections.abc import Hashable, Mapping
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
@@ -16,7 +16,7 @@ from gact.evidence.documents import Document
 from gact.evidence.layout import ADVISED_DIRECTORY
 from gact.evidence.manifest import read_manifest
 from gact.report.effect_changes import EffectChange, list_effect_changes
-from gact.report.matching import KeyedExperiment, match_experiments
+from gact.report.matching import KeyedExperiment, index_shared_findings, match_experiments
 from gact.spec.data.urls import abbreviate_data_url, is_data_url
 from gact.spec.overrides import flatten_table
 from gact.spec.redaction import redact_argv
@@ -52,7 +52,7 @@ def compare_directories(first_directory: Path, second_directory: Path) -> Result
             "expected two runs or two campaigns"
         )
     first, second = dict(enumerate(first_set.outcomes)), dict(enumerate(second_set.outcomes))
-    matches = match_experiments(_list_keys(first_set), _list_keys(second_set))
+    matches = _match_outcomes(first_set, second_set)
     pairs = [(first.pop(old), second.pop(new)) for old, new in matches]
     return ResultComparison(
         is_campaign=first_set.is_campaign,
@@ -63,15 +63,34 @@ def compare_directories(first_directory: Path, second_directory: Path) -> Result
     )
 
 
-def _list_keys(outcome_set: OutcomeSet) -> list[KeyedExperiment]:
-    """Corresponding experiments have the same name, labels and sweep values."""
-    keys: list[KeyedExperiment] = []
-    for outcome in outcome_set.outcomes:
-        experiment = outcome.experiment
-        name = experiment.name if outcome_set.is_campaign else ""
-        key = name, frozenset(experiment.labels.items()), frozenset(experiment.parameters.items())
-        keys.append((key, experiment))
-    return keys
+def _match_outcomes(first: OutcomeSet, second: OutcomeSet) -> list[tuple[int, int]]:
+    """Match by finding, node count and seed, and then by name, labels and sweep values."""
+    if not first.is_campaign:
+        return [(0, 0)]
+    finding_indexes = index_shared_findings(first.outcomes, second.outcomes)
+    matches: list[tuple[int, int]] = []
+    for is_by_seed in (True, False):
+        sides: list[dict[int, KeyedExperiment]] = [{}, {}]
+        for side, outcome_set in enumerate((first, second)):
+            matched = {pair[side] for pair in matches}
+            for index, outcome in enumerate(outcome_set.outcomes):
+                item, spec = outcome.experiment, outcome.experiment.spec
+                finding_index = finding_indexes[side].get(item.id)
+                key: Hashable = (
+                    (spec.cluster.node_count, spec.seed)
+                    if is_by_seed and spec and finding_index is not None
+                    else (
+                        item.name,
+                        frozenset(item.labels.items()),
+                        frozenset(item.parameters.items()),
+                    )
+                )
+                if index not in matched:
+                    sides[side][index] = (finding_index if is_by_seed else None, key), item
+        old_indexes, new_indexes = map(list, sides)
+        found = match_experiments(*(list(items.values()) for items in sides))
+        matches += [(old_indexes[old], new_indexes[new]) for old, new in found]
+    return sorted(matches)
 
 
 def _compare_outcomes(first: ExperimentOutcome, second: ExperimentOutcome) -> ExperimentComparison:

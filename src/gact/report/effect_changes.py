@@ -21,7 +21,7 @@ from gact.campaign.analysis.labels import build_labels, remove_variant_numbers
 from gact.campaign.outcomes import ExperimentOutcome
 from gact.campaign.plan import FULL_GUARD, PlannedExperiment
 from gact.report.designs import describe_policy, has_comparable_verdict
-from gact.report.matching import match_experiments
+from gact.report.matching import KeyedExperiment, index_shared_findings, match_experiments
 from gact.verdict.results import Verdict
 
 MIN_RELATIVE_CHANGE = 0.05
@@ -52,7 +52,10 @@ def list_effect_changes(
     second: Sequence[ExperimentOutcome],
     pairs: Sequence[tuple[ExperimentOutcome, ExperimentOutcome]],
 ) -> list[EffectChange]:
-    """Groups correspond by label, or by one of `pairs` if the label changed. Largest first."""
+    """Return the largest change first. Groups correspond by their finding and node count.
+
+    If the scenario has changed, they correspond by label, or else by one of `pairs`.
+    """
     (first_groups, first_names), (second_groups, second_names) = map(
         _group_verdicts, (first, second)
     )
@@ -65,7 +68,9 @@ def list_effect_changes(
         for old, new in pairs
         if old.experiment.id in first_names and new.experiment.id in second_names
     }
-    matches = _match_labels(first_members, second_members) | {
+    matches = _match_groups(
+        first_members, second_members, *index_shared_findings(first, second)
+    ) | {
         (old, new)
         for old, new in paired_names
         if remove_variant_numbers(old) != remove_variant_numbers(new)
@@ -80,13 +85,22 @@ def list_effect_changes(
     )
 
 
-def _match_labels(
-    first: dict[str, PlannedExperiment], second: dict[str, PlannedExperiment]
+def _match_groups(
+    first: dict[str, PlannedExperiment],
+    second: dict[str, PlannedExperiment],
+    first_indexes: dict[str, int],
+    second_indexes: dict[str, int],
 ) -> set[tuple[str, str]]:
-    """The arguments have one member of each group, by the group's label."""
+    """`first` and `second` have one member of each group, by the group's label."""
+
+    def build_key(name: str, member: PlannedExperiment, indexes: dict[str, int]) -> KeyedExperiment:
+        if member.spec and member.id in indexes:
+            return (indexes[member.id], member.spec.cluster.node_count), member
+        return remove_variant_numbers(name), member
+
     first_keys, second_keys = (
-        [(remove_variant_numbers(name), member) for name, member in side.items()]
-        for side in (first, second)
+        [build_key(name, member, indexes) for name, member in side.items()]
+        for side, indexes in ((first, first_indexes), (second, second_indexes))
     )
     first_names, second_names = list(first), list(second)
     matches = match_experiments(first_keys, second_keys)

@@ -6,11 +6,34 @@ from itertools import product
 
 import msgspec
 
+from gact.campaign.analysis.identity import identify_findings, match_findings
+from gact.campaign.analysis.labels import build_labels
+from gact.campaign.outcomes import ExperimentOutcome
 from gact.campaign.plan import PlannedExperiment
 from gact.spec.overrides import flatten_table
 
 KeyedExperiment = tuple[Hashable, PlannedExperiment]
 _SEED_KEYS = frozenset(("seed", "replicate", "advisor.seed"))
+
+
+def index_shared_findings(
+    first: Sequence[ExperimentOutcome], second: Sequence[ExperimentOutcome]
+) -> tuple[dict[str, int], dict[str, int]]:
+    """Return an index by experiment id for each campaign. Corresponding findings have one index."""
+    old, new = (
+        identify_findings(experiments, build_labels(experiments))
+        for experiments in ([item.experiment for item in side] for side in (first, second))
+    )
+    old_findings, new_findings = (
+        list({id(x): x for x in side.values()}.values()) for side in (old, new)
+    )
+    matches = match_findings(old_findings, new_findings)
+    indexes = {id(old_findings[index]): index for index in matches.values()}
+    indexes |= {id(new_findings[new_index]): index for new_index, index in matches.items()}
+    return (
+        {name: indexes[id(item)] for name, item in old.items() if id(item) in indexes},
+        {name: indexes[id(item)] for name, item in new.items() if id(item) in indexes},
+    )
 
 
 def match_experiments(

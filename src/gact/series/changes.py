@@ -1,126 +1,262 @@
-"""What changed from one night to the next, and which changes are regressions."""
+"""What changed in each night, and which changes are regressions."""
 
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
-from math import hypot, log
-from statistics import fmean
-from typing import NamedTuple
+from collections.abc import Iterable, Iterator, Sequence
+from typing import Literal, NamedTuple
 
-from gact.campaign.analysis.effects import METRICS, PooledMetric
-from gact.report.effect_changes import MIN_RELATIVE_CHANGE
+from gact.campaign.analysis.effects import PooledMetric
+from gact.campaign.analysis.identity import match_findings
 from gact.report.effect_text import format_effect_value
-from gact.series.nights import STATUS_ORDER, NightEffect, NightFinding, NightSummary
-from gact.verdict.confirmation import compute_mean_bounds
+from gact.report.formatting import format_count
+from gact.series.history import FAILED_STATUSES, Series, is_new_failure
+from gact.series.nights import NightFinding, NightSummary
+from gact.series.significance import (
+    MIN_SEED_COUNT,
+    TESTED_METRICS,
+    EffectTest,
+    compare_samples,
+    confirm_tests,
+)
 from gact.verdict.results import RARELY_ADVISED_FRACTION
 
-FALSE_REGRESSION_PROBABILITY = 0.01  # of one night; it is divided among its tests
-_FAILED_STATUSES = STATUS_ORDER[:3]
-# The mean of a total is no mean of its seeds' ratios, so a total has no test.
-_TESTED_METRICS = [metric for metric in METRICS if not metric.is_total]
-_MIN_DIFFERENCE = 1
+ChangeKind = Literal["regression", "change", "unconfirmed", "not compared"]
+CHANGE_KINDS: tuple[ChangeKind, ...] = ("regression", "change", "unconfirmed", "not compared")
 
 
 class Change(NamedTuple):
     finding: NightFinding
     description: str
-    is_regression: bool = False
-    is_missing: bool = False  # only the earlier night has `finding`
+    kind: ChangeKind = "change"
+    is_missing: bool = False  # only an earlier night has `finding`
+
+    @property
+    def is_regression(self) -> bool:
+        return self.kind == "regression"
+
+    @property
+    def text(self) -> str:
+        is_confirmed = self.kind in ("regression", "change")
+        return self.description if is_confirmed else f"{self.kind}: {self.description}"
 
 
-def match_findings(
-    previous: Sequence[NightFinding], current: Sequence[NightFinding]
-) -> dict[int, int]:
-    """Return indexes in `previous`, by index in `current`.
-
-    Findings correspond by their labels. The only one with another advisor corresponds too.
-    """
-    matches: dict[int, int] = {}
-    ignored_keys: list[tuple[str, ...]] = [(), ("advisor",)]
-    if len(previous) == len(current) == 1:
-        ignored_keys.append(tuple(current[0].key))
-    for ignored in ignored_keys:
-        groups: dict[tuple[str, ...], tuple[list[int], list[int]]] = defaultdict(lambda: ([], []))
-        sides = (previous, set(matches.values())), (current, set(matches))
-        for side, (findings, matched) in enumerate(sides):
-            for index, finding in enumerate(findings):
-                if index not in matched:
-                    key = (value for name, value in finding.key.items() if name not in ignored)
-                    groups[tuple(key)][side].append(index)
-        matches |= {new[0]: old[0] for old, new in groups.values() if len(old) == len(new) == 1}
-    return matches
+class NightChanges(NamedTuple):
+    changes: list[Change]  # in the order of CHANGE_KINDS
+    compared_count: int  # of the findings that this night and an earlier one tested
+    is_first: bool  # no earlier night has a result
 
 
-def list_changes(previous: NightSummary, current: NightSummary) -> list[Change]:
-    """Return the changes of status, and the confirmed changes of effects. Regressions are first."""
-    matches = match_findings(previous.findings, current.findings)
-    probability = FALSE_REGRESSION_PROBABILITY / (max(1, len(matches)) * len(_TESTED_METRICS))
-    changes: list[Change] = []
-    for index, finding in enumerate(current.findings):
-        if index in matches:
-            earlier = previous.findings[matches[index]]
-            changes += _compare_statuses(earlier, finding)
-            changes += _compare_effects(earlier, finding, probability)
-        else:
-            is_failed = finding.status in _FAILED_STATUSES
-            changes.append(Change(finding, f"is new, and {finding.status}", is_failed))
-    missing = set(range(len(previous.findings))).difference(matches.values())
-    changes += [
-        Change(previous.findings[index], "has no result", is_missing=True)
-        for index in sorted(missing)
-    ]
-    return sorted(changes, key=lambda change: not change.is_regression)
+class _Comparison(NamedTuple):
+    node_counts: tuple[int, ...]
+    base_name: str | None  # None: against the last night that measured the effect
+    test: EffectTest
 
 
-def _compare_statuses(earlier: NightFinding, finding: NightFinding) -> Iterator[Change]:
+class History:
+    def __init__(self) -> None:
+        self.series: list[Series] = []
+        self._planned_indexes: set[int] = set()  # in `series`, of the last night with a plan
+        self._night_count = 0
+
+    def add_night(self, name: str, night: NightSummary) -> NightChanges:
+        """Compare `night` with the earlier nights, and make it a reference for the later ones."""
+        is_first = not any(series.findings for series in self.series)
+        expected_indexes = set(self._planned_indexes)
+        indexes = self._assign_series(night)[: len(night.findings)]
+        pairs = [(self.series[x], y) for x, y in zip(indexes, night.findings, strict=True)]
+        comparisons = [list(_compare_effects(*pair)) for pair in pairs]
+        groups: dict[object, list[EffectTest]] = defaultdict(list)
+        for index, items in enumerate(comparisons):
+            for item in items:
+                groups[index, item.node_counts, item.base_name].append(item.test)
+        confirmed_ids = confirm_tests(list(groups.values()))
+        changes: list[Change] = []
+        compared_count = 0
+        for (series, finding), items in zip(pairs, comparisons, strict=True):
+            confirmed = [item for item in items if id(item.test) in confirmed_ids]
+            compared_count += any(
+                subset.tested_count and series.has_tested(node_count)
+                for node_count, subset in finding.subsets.items()
+            )
+            changes += _compare_statuses(series, finding)
+            changes += _describe_effects(finding, items, confirmed)
+            changes += (Change(finding, x, "not compared") for x in _list_gaps(series, finding))
+            series.add_finding(self._night_count, name, finding, _list_changed_effects(confirmed))
+        changes += [
+            Change(self.series[index].latest, "has no result", "not compared", is_missing=True)
+            for index in sorted((expected_indexes | self._planned_indexes).difference(indexes))
+            if self.series[index].findings
+        ]
+        self._night_count += 1
+        changes.sort(key=lambda change: CHANGE_KINDS.index(change.kind))
+        return NightChanges([] if is_first else changes, compared_count, is_first)
+
+    def _assign_series(self, night: NightSummary) -> list[int]:
+        """Return the index in `series` of each finding, and then of each pending one."""
+        identities = [*(item.identity for item in night.findings), *night.pending_identities]
+        retired_indexes = set(range(len(self.series))) - self._planned_indexes
+        matches = match_findings([x.identity for x in self.series], identities, retired_indexes)
+        for index, identity in enumerate(identities):
+            if index in matches:
+                self.series[matches[index]].identity = identity
+            else:
+                matches[index] = len(self.series)
+                self.series.append(Series(identity=identity))
+        self._planned_indexes = set(matches.values()) or self._planned_indexes
+        return [matches[index] for index in range(len(identities))]
+
+
+def compare_nights(first: NightSummary, second: NightSummary) -> NightChanges:
+    history = History()
+    history.add_night("the first", first)
+    return history.add_night("the second", second)._replace(is_first=False)
+
+
+def _compare_statuses(series: Series, finding: NightFinding) -> Iterator[Change]:
+    """A node count's new failure is a regression even if another node count had that failure."""
+    if None not in series.statuses:
+        if finding.status in FAILED_STATUSES:
+            yield Change(finding, f"is new, and {finding.status}", "regression")
+        return
+    overall = series.statuses[None]
+    subsets = [(x, series.statuses.get(x, overall), y) for x, y in finding.subsets.items()]
     for name in finding.failed_promises:
-        if name not in earlier.failed_promises:
-            yield Change(finding, f"the promise {name} now fails", is_regression=True)
-    for name in earlier.failed_promises:
-        if name not in finding.failed_promises:
+        if counts := [
+            count
+            for count, old, new in subsets
+            if name in new.failed_promises and name not in old.failed_promises
+        ]:
+            text = f"the promise {name} now fails{_describe_scope(finding, counts)}"
+            yield Change(finding, text, "regression")
+    is_covered = overall.is_covered_by(finding)
+    for name in overall.failed_promises:
+        if is_covered and name not in finding.failed_promises:
             yield Change(finding, f"the promise {name} no longer fails")
     for dimension, status in finding.statuses.items():
-        if status != (old_status := earlier.statuses[dimension]):
-            is_worse = STATUS_ORDER.index(status) < STATUS_ORDER.index(old_status)
-            description = f"{dimension} went from {old_status} to {status}"
-            yield Change(finding, description, is_worse and status in _FAILED_STATUSES)
-    fractions = earlier.advised_mode_fraction, finding.advised_mode_fraction
-    if min(fractions) < RARELY_ADVISED_FRACTION <= max(fractions):
-        percentages = " to ".join(f"{fraction:.0%}" for fraction in fractions)
-        yield Change(finding, f"the time in advised mode went from {percentages}")
+        counts_by_change: dict[tuple[str, str], list[int]] = defaultdict(list)
+        for count, old, new in subsets:
+            if is_new_failure(old.statuses[dimension], new.statuses[dimension]):
+                counts_by_change[old.statuses[dimension], new.statuses[dimension]].append(count)
+        for (before, after), counts in counts_by_change.items():
+            text = f"{dimension} went from {before} to {after}{_describe_scope(finding, counts)}"
+            yield Change(finding, text, "regression")
+        if status != (old_status := overall.statuses[dimension]) and not counts_by_change:
+            is_pooled = all(new.statuses[dimension] != status for _, _, new in subsets)
+            text = f"{dimension} went from {old_status} to {status}"
+            if is_pooled and is_new_failure(old_status, status):
+                yield Change(finding, text, "regression")
+            elif is_covered:
+                yield Change(finding, text)
+    if series.advised_mode_fraction is not None and finding.effects:
+        fractions = series.advised_mode_fraction, finding.advised_mode_fraction
+        if min(fractions) < RARELY_ADVISED_FRACTION <= max(fractions):
+            percentages = " to ".join(f"{fraction:.0%}" for fraction in fractions)
+            yield Change(finding, f"the time in advised mode went from {percentages}")
 
 
-def _compare_effects(
-    earlier: NightFinding, finding: NightFinding, probability: float
+def _compare_effects(series: Series, finding: NightFinding) -> Iterator[_Comparison]:
+    """Test each metric pooled and at each node count, against the last and the base nights."""
+    for metric in TESTED_METRICS:
+        counts = tuple(
+            count
+            for count, subset in finding.subsets.items()
+            if metric.key in subset.samples and (count, metric.key) in series.last_effects
+        )
+        scopes = dict.fromkeys([counts, *((count,) for count in counts)] if counts else ())
+        for scope in scopes:
+            last, base = (
+                [references[count, metric.key] for count in scope]
+                for references in (series.last_effects, series.base_effects)
+            )
+            candidates = [(None, last)] + [(base[0].night_name, base)] * (base != last)
+            for base_name, references in candidates:
+                pairs = [
+                    (reference.samples, finding.subsets[count].samples)
+                    for reference, count in zip(references, scope, strict=True)
+                ]
+                if test := compare_samples(metric, pairs):
+                    yield _Comparison(scope, base_name, test)
+
+
+def _list_changed_effects(confirmed: Iterable[_Comparison]) -> Iterator[tuple[int, str]]:
+    """A regression includes the other metrics, so that it fails only one night."""
+    for item in confirmed:
+        for metric in TESTED_METRICS if item.test.is_worse else [item.test.metric]:
+            yield from ((count, metric.key) for count in item.node_counts)
+
+
+def _describe_effects(
+    finding: NightFinding, comparisons: Sequence[_Comparison], confirmed: Sequence[_Comparison]
 ) -> Iterator[Change]:
-    for metric in _TESTED_METRICS:
-        old, new = earlier.effects.get(metric.key), finding.effects.get(metric.key)
-        if old and new and (direction := _test_change(metric, old, new, probability)):
-            values = (format_effect_value(metric, effect.value) for effect in (old, new))
-            description = f"the effect on {metric.title} went from {' to '.join(values)}"
-            yield Change(finding, description, (direction > 0) != metric.is_higher_better)
+    """Describe each confirmed change once, and the others in one line for each direction."""
+    covered: dict[tuple[PooledMetric, bool], set[int]] = defaultdict(set)
+    for item in confirmed:
+        counts = covered[item.test.metric, item.test.is_worse]
+        if counts.isdisjoint(item.node_counts):
+            counts.update(item.node_counts)
+            kind: ChangeKind = "regression" if item.test.is_worse else "change"
+            yield Change(finding, _describe_comparison(finding, item), kind)
+    for is_worse in (True, False):
+        others = [
+            item
+            for item in comparisons
+            if item.test.is_material
+            and item.test.is_worse == is_worse
+            and covered[item.test.metric, is_worse].isdisjoint(item.node_counts)
+        ]
+        if others:
+            item = min(others, key=lambda item: item.test.probability)
+            text = _describe_comparison(finding, item)
+            titles = dict.fromkeys(x.test.metric.title for x in others)
+            del titles[item.test.metric.title]
+            if titles:
+                text += f"; also {'worse' if is_worse else 'better'}: {', '.join(titles)}"
+            reason = f"too few seeds to confirm it ({item.test.seed_count})"
+            if item.test.is_bounded:
+                reason = "a time never ended, so a value is only a bound"
+            yield Change(finding, f"{text}; {reason}", "unconfirmed")
 
 
-def _test_change(
-    metric: PooledMetric, old: NightEffect, new: NightEffect, probability: float
-) -> int:
-    """Return 1 for a confirmed, material rise, -1 for such a fall, and otherwise 0."""
-    is_ratio = metric.scale == "ratio"
-    old_values, new_values = (
-        {seed: log(value) if is_ratio else value for seed, value in effect.values_by_seed.items()}
-        for effect in (old, new)
-    )
-    seeds = old_values.keys() & new_values.keys()
-    if 2 * len(seeds) > min(len(old_values), len(new_values)):
-        samples = [[new_values[seed] - old_values[seed] for seed in sorted(seeds)]]
-    else:
-        samples = [list(new_values.values()), [-value for value in old_values.values()]]
-    if min(map(len, samples)) < 2:
-        return 0
-    change = sum(map(fmean, samples))
-    higher, lower = (new, old) if change > 0 else (old, new)
-    min_change = log(1 + MIN_RELATIVE_CHANGE) if is_ratio else _MIN_DIFFERENCE
-    if abs(change) < min_change or higher.is_upper_bound or lower.is_lower_bound:
-        return 0
-    # The margins of independent means add in quadrature, which is conservative.
-    margins = (compute_mean_bounds(item, probability)[1] - fmean(item) for item in samples)
-    return (abs(change) > hypot(*margins)) * (1 if change > 0 else -1)
+def _describe_comparison(finding: NightFinding, comparison: _Comparison) -> str:
+    test, metric = comparison.test, comparison.test.metric
+    unit = metric.unit * metric.is_total
+    old, new = (format_effect_value(metric, x) + unit for x in (test.old_value, test.new_value))
+    scope = _describe_scope(finding, comparison.node_counts)
+    since = f" since {comparison.base_name}" if comparison.base_name else ""
+    return f"the effect on {metric.title} went from {old} to {new}{scope}{since}"
+
+
+def _list_gaps(series: Series, finding: NightFinding) -> Iterator[str]:
+    """Yield what the comparison of `finding` omits."""
+    if not finding.tested_count:
+        yield "no finished experiment tested it"
+        return
+    if not series.has_tested():
+        yield "no earlier night tested its settings"
+        return
+    counts_by_gap: dict[str, list[int]] = defaultdict(list)
+    for count, subset in finding.subsets.items():
+        references = (series.last_effects.get((count, key)) for key in subset.samples)
+        seed_counts = (
+            max((len(sample.values_by_seed) for sample in samples), default=0)
+            for samples in (
+                subset.samples.values(),
+                (sample for item in references if item for sample in item.samples.values()),
+            )
+        )
+        if not subset.tested_count:
+            counts_by_gap["no finished experiment tested it"].append(count)
+        elif not series.has_tested(count):
+            counts_by_gap["no earlier night tested it"].append(count)
+        elif (seed_count := min(seed_counts)) < MIN_SEED_COUNT:
+            seeds = format_count(seed_count, "seed")
+            counts_by_gap[f"too few seeds to test its effects: a night has {seeds}"].append(count)
+    for text, counts in counts_by_gap.items():
+        yield text + _describe_scope(finding, counts)
+    if removed_counts := series.latest.subsets.keys() - finding.subsets.keys():
+        yield f"has no result{_describe_scope(finding, sorted(removed_counts))}"
+
+
+def _describe_scope(finding: NightFinding, node_counts: Sequence[int]) -> str:
+    if finding.subsets.keys() == set(node_counts):
+        return ""
+    return f" with {' and '.join(map(str, node_counts))} nodes"

@@ -10,12 +10,12 @@ from urllib.parse import quote
 
 import polars as pl
 from msgspec import Struct
-from msgspec.structs import replace
 
 from gact.campaign.analysis.effects import METRICS
 from gact.report.page import REPORT_FILE
-from gact.series.changes import Change, list_changes, match_findings
-from gact.series.nights import STATUS_ORDER, NightFinding, NightSummary, load_nights
+from gact.series.changes import Change, History, NightChanges
+from gact.series.history import Series
+from gact.series.nights import STATUS_ORDER, NightSummary, SkippedPath, select_nights
 from gact.verdict.results import DIMENSIONS
 
 _KEY_COLUMNS = ("scenario", "advisor", "guard", "policy", "runtime")
@@ -26,7 +26,11 @@ class Night(Struct, frozen=True, dict=True):
     directory: Path
     name: str
     summary: NightSummary
-    changes: list[Change]  # since the previous night
+    comparison: NightChanges  # with the earlier nights
+
+    @property
+    def changes(self) -> list[Change]:
+        return self.comparison.changes
 
     @property
     def date(self) -> str:
@@ -44,62 +48,32 @@ class Night(Struct, frozen=True, dict=True):
         return quote(os.fsencode(os.path.relpath(self.directory / REPORT_FILE, base_directory)))
 
 
-class Series(Struct, frozen=True):
-    """One finding, by the index of each night that has it."""
-
-    findings: dict[int, NightFinding]
-
-    @property
-    def latest(self) -> NightFinding:
-        return self.findings[max(self.findings)]
-
-
 class Trend(Struct, frozen=True):
     nights: list[Night]  # oldest first
     series: list[Series]  # those that regressed last come first
+    skipped: list[SkippedPath]
+
+    @property
+    def failed_night(self) -> SkippedPath | None:
+        """A night without readable results that started after all others."""
+        latest_s = self.nights[-1].summary.start_time_s
+        return next((item for item in self.skipped if (item.start_time_s or 0) > latest_s), None)
 
 
-def compute_trend(directories: Sequence[Path]) -> Trend:
-    unique = list(dict.fromkeys(directory.resolve() for directory in directories))
-    root = os.path.commonpath([directory.parent for directory in unique])
-    pairs = sorted(zip(unique, load_nights(unique), strict=True), key=lambda x: x[1].start_time_s)
-    nights: list[Night] = []
-    all_series: list[Series] = []
-    regression_indexes: dict[int, int] = {}  # of the last such night, by `id` of the series
-    reference: NightSummary | None = None
-    for index, (directory, summary) in enumerate(pairs):
-        changes = list_changes(reference, summary) if reference else []
-        reference = _complete_summary(summary, reference)
+def compute_trend(paths: Sequence[Path]) -> Trend:
+    summaries, skipped = select_nights(paths)
+    root = os.path.commonpath([directory.parent for directory in summaries])
+    history, nights = History(), []
+    for directory, summary in sorted(summaries.items(), key=lambda item: item[1].start_time_s):
         name = os.path.relpath(directory, root).encode(errors="backslashreplace").decode()
-        nights.append(Night(directory, name, summary, changes))
-        matches = match_findings([series.latest for series in all_series], summary.findings)
-        for position, finding in enumerate(summary.findings):
-            if position not in matches:
-                all_series.append(Series({}))
-            series = all_series[matches.get(position, -1)]
-            series.findings[index] = finding
-            if finding.name in nights[-1].regressed_names:
-                regression_indexes[id(series)] = index
-    all_series.sort(
-        key=lambda x: (-regression_indexes.get(id(x), -1), STATUS_ORDER.index(x.latest.status))
-    )
-    return Trend(nights, all_series)
+        nights.append(Night(directory, name, summary, history.add_night(name, summary)))
 
+    def rank_series(series: Series) -> tuple[int, int]:
+        indexes = (x for x, y in series.findings.items() if y.name in nights[x].regressed_names)
+        return -max(indexes, default=-1), STATUS_ORDER.index(series.latest.status)
 
-def _complete_summary(summary: NightSummary, earlier: NightSummary | None) -> NightSummary:
-    """Complete an unfinished night with the `earlier` findings that it has for fewer seeds."""
-    if earlier is None or not summary.unfinished_count:
-        return summary
-    findings = dict(enumerate(earlier.findings))
-    matches = match_findings(earlier.findings, summary.findings)
-    for index, finding in enumerate(summary.findings):
-        key = matches.get(index, ~index)
-        findings[key] = max(finding, findings.get(key, finding), key=_count_seeds)
-    return replace(summary, findings=list(findings.values()))
-
-
-def _count_seeds(finding: NightFinding) -> int:
-    return max((len(effect.values_by_seed) for effect in finding.effects.values()), default=0)
+    all_series = sorted((item for item in history.series if item.findings), key=rank_series)
+    return Trend(nights, all_series, skipped)
 
 
 def build_trend_table(trend: Trend) -> pl.DataFrame:
@@ -122,7 +96,7 @@ def build_trend_table(trend: Trend) -> pl.DataFrame:
                 *(finding.statuses[name] for name in DIMENSIONS),
                 " ".join(finding.failed_promises),
                 finding.worst_experiment_id,
-                "; ".join(change.description for change in changes),
+                "; ".join(change.text for change in changes),
                 any(change.is_regression for change in changes),
                 finding.advised_mode_fraction,
             ]

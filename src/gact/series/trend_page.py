@@ -1,5 +1,6 @@
 """Renders a trend as one offline page, without a script."""
 
+from collections import Counter
 from math import exp, log
 from pathlib import Path
 from typing import NamedTuple
@@ -10,8 +11,9 @@ from gact.durable_files import write_durably
 from gact.report.effect_text import format_effect_value, format_effect_values
 from gact.report.formatting import format_bound, format_count
 from gact.report.templating import create_template_environment
+from gact.series.history import Series
 from gact.series.nights import NightEffect
-from gact.series.trend import Night, Series, Trend, build_trend_table
+from gact.series.trend import Night, Trend, build_trend_table
 
 PAGE_FILE = "trend.html"
 TABLE_FILE = "trend.csv"
@@ -36,7 +38,7 @@ def write_trend(trend: Trend, output_directory: Path) -> Path:
     table = format_csv(build_trend_table(trend))
     write_durably(output_directory / TABLE_FILE, table.encode())
     environment = create_template_environment()
-    environment.filters.update(counted=format_count)
+    environment.filters.update(counted=format_count, summarized=describe_night)
     page = environment.get_template("trend.html").render(
         trend=trend,
         urls=[night.build_report_url(output_directory.resolve()) for night in trend.nights],
@@ -56,18 +58,29 @@ def describe_trend(trend: Trend) -> str:
     if len(trend.nights) == 1:
         return "One night, with no earlier one to compare it with."
     if not regressed:
-        return f"No regression in {nights}."
+        latest = trend.nights[-1]
+        if not latest.comparison.compared_count:
+            return f"{latest.name} shares no tested finding with an earlier night."
+        has_unconfirmed = any(change.kind == "unconfirmed" for change in latest.changes)
+        return f"No {'confirmed ' * has_unconfirmed}regression in {nights}."
     night = regressed[-1]
     findings = format_count(len(night.regressed_names), "finding")
     others = f", and others in {format_count(len(regressed) - 1, 'earlier night')}"
     return f"{findings} regressed in {night.name}{others * (len(regressed) > 1)}, of {nights}."
 
 
-def describe_night(trend: Trend, night: Night) -> str:
-    if night is trend.nights[0]:
-        text = format_count(len(night.summary.findings), "finding")
-    else:
-        text = format_count(len(night.changes), "change") if night.changes else "no change"
+def describe_night(night: Night) -> str:
+    counts = Counter(change.kind for change in night.changes)
+    parts = [format_count(len(night.summary.findings), "finding")]
+    if not night.comparison.is_first:
+        parts = [f"{night.comparison.compared_count} of {parts[0]} compared"]
+        if confirmed_count := counts["regression"] + counts["change"]:
+            parts.append(format_count(confirmed_count, "change"))
+        if counts["unconfirmed"]:
+            parts.append(format_count(counts["unconfirmed"], "unconfirmed change"))
+        if night.comparison.compared_count and not night.changes:
+            parts.append("no change")
+    text = ", ".join(parts)
     count = night.summary.unfinished_count
     return f"{text}, and {format_count(count, 'experiment')} without a result" if count else text
 

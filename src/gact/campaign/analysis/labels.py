@@ -50,6 +50,14 @@ def remove_design(spec: ExperimentSpec) -> dict[str, Any]:
     return asdict(spec) | {"advisor": None, "guard": None, "plugins": plugins}
 
 
+def select_advisor_settings(advisor: AdvisorSpec) -> AdvisorSpec:
+    """Reset the seed, the directory, and the keys that a built-in kind ignores."""
+    if advisor.kind in FILE_ADVISOR_KINDS:
+        return replace(advisor, seed=None, directory=".")
+    keys = ("kind", "latency", "phases", "knows_byzantine")
+    return AdvisorSpec(**{key: getattr(advisor, key) for key in keys})
+
+
 def remove_variant_numbers(text: str) -> str:
     """The numbers follow the order of one campaign's entries, so they identify nothing outside."""
     return re.sub(r" \(variant \d+\)", "", text)
@@ -85,10 +93,7 @@ def _describe_advisor(experiment: PlannedExperiment, spec: ExperimentSpec) -> _D
     assignments = _list_assignments(experiment)
     swept = [text.removeprefix("advisor.") for text in assignments if text.startswith("advisor.")]
     digest = experiment.advisor_digest or spec.advisor.digest
-    advisor = replace(spec.advisor, seed=None, directory=".", digest=digest)
-    if advisor.kind not in FILE_ADVISOR_KINDS:  # a built-in kind ignores the other keys
-        keys = ("kind", "latency", "phases", "knows_byzantine")
-        advisor = AdvisorSpec(**{key: getattr(advisor, key) for key in keys})
+    advisor = select_advisor_settings(replace(spec.advisor, digest=digest))
     name = experiment.labels.get("advisor") or describe_advisor(replace(advisor, options={}))
     return ", ".join([name, *swept]), advisor
 
