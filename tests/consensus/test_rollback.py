@@ -6,7 +6,7 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
-from gact.replication.block_tree import contradicts_log
+from gact.replication.conflicts import contradicts_log
 from gact.replication.messages.sync import SyncQuery
 from gact.state.commands import SessionHead
 from tests.replication.builders import GENESIS
@@ -36,13 +36,13 @@ def test_nodes_with_two_histories_report_the_conflict(abandoned_count, later_cou
     network.run_until(lambda: network.list_trace_events("commit_conflict"), timeout_s=10)
 
 
-def test_node_with_a_conflict_queries_once_per_longest_query_timeout():
+def test_node_with_a_conflict_queries_no_more():
     network = build_two_histories(3, 30)
     network.start_node(0)
     network.run_until(lambda: network.list_trace_events("commit_conflict", 0), timeout_s=10)
     query_count = len(network.list_sent(SyncQuery, 0))
     network.run_for(3.5 * network.config.max_query_timeout_us / 1e6)
-    assert len(network.list_sent(SyncQuery, 0)) == query_count + 3
+    assert len(network.list_sent(SyncQuery, 0)) == query_count
 
 
 @pytest.mark.parametrize("abandoned_count", [0, 1], ids=["lower-head", "other-head"])

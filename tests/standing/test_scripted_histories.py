@@ -90,7 +90,7 @@ def test_recovery_keeps_the_put_of_nodes_that_have_met_the_higher_history(tmp_pa
     later_round = later.nodes[1].get_status().round
     later.disks[0] = abandoned.disks[0]
     later.start_node(0)
-    later.run_until(lambda: all(later.list_trace_events("commit_conflict", n) for n in (1, 2, 3)))
+    later.run_until(lambda: all(later.list_trace_events("stopped", n) for n in (1, 2, 3)))
     assert later.nodes[1].get_status().round >= 80 > later_round
     for node in range(4):
         write_disk(cluster, later, node)

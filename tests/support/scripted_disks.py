@@ -8,6 +8,10 @@ from gact.replication.messages.blocks import Proposal
 from gact.replication.records import RecoveredState
 from gact.runtime.launcher.node_disks import initialize_disk
 from gact.standing.first_start import read_initial_state
+from gact.storage.conflicts import write_conflict
+from gact.storage.damage import erase_files
+from gact.storage.disk import DiskDirectory
+from gact.storage.replaced_logs import keep_replaced_log
 from gact.transport.membership import ClusterDirectory
 from tests.support import scripted_network
 from tests.support.standing import assign_free_ports, invoke_command
@@ -32,19 +36,38 @@ def run_scripted_history(cluster, values, round_number, stopped_nodes=()):
 
 
 def write_disk(cluster, network, node):
-    """Write the data and signing record of `node`, without the log that its checkpoint covers."""
-    checkpoint, records = network.disks[node].checkpoint, network.disks[node].records
+    """Write the data and signing record of `node`, with the logs that snapshots have replaced."""
+    disk, path = network.disks[node], cluster.get_data_directory(node)
+    shutil.rmtree(path, ignore_errors=True)
+    for effect, replaced in disk.replaced:
+        _write_store(cluster, replaced, node)
+        snapshot_round = effect.checkpoint.offer.anchor.round
+        keep_replaced_log(path, node, snapshot_round, effect.replaced.has_forgotten_vote)
+        erase_files(DiskDirectory(path))
+    _write_store(cluster, disk, node)
+    if disk.conflict:
+        write_conflict(DiskDirectory(path), disk.conflict)
+
+
+def _write_store(cluster, disk, node):
+    """Leave out the log that the checkpoint covers."""
+    checkpoint, records = disk.checkpoint, disk.records
     height = checkpoint.snapshot.height if checkpoint else 0
+    last_index = max(
+        (index for index, record in enumerate(records) if not isinstance(record, Proposal)),
+        default=0,
+    )
     first_index = next(
-        index
-        for index, record in enumerate(records)
-        if isinstance(record, Proposal) and record.header.height > height
+        (
+            index
+            for index, record in enumerate(records)
+            if isinstance(record, Proposal) and record.header.height > height
+        ),
+        last_index,
     )
-    shutil.rmtree(cluster.get_data_directory(node), ignore_errors=True)
+    records = records[min(first_index, last_index) :]
     cluster.get_signing_path(node).unlink(missing_ok=True)
-    initialize_disk(
-        cluster, node, RecoveredState("intact", checkpoint, tuple(records[first_index:]))
-    )
+    initialize_disk(cluster, node, RecoveredState("intact", checkpoint, tuple(records)))
 
 
 def create_cluster(directory, stack, *options):

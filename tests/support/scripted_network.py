@@ -58,10 +58,14 @@ class Disk:
     records: list = field(default_factory=list)
     synced_count: int = 0
     signed_round: int = 0
+    conflict: str = ""
+    replaced: list = field(default_factory=list)  # each `SaveCheckpoint` with the disk before it
 
     def recover_synced(self):
         records = tuple(self.records[: self.synced_count])
-        return RecoveredState(self.status, self.checkpoint, records, self.signed_round)
+        return RecoveredState(
+            self.status, self.checkpoint, records, self.signed_round, conflict=self.conflict
+        )
 
 
 class ScriptedNetwork:
@@ -181,6 +185,10 @@ class ScriptedNetwork:
         )
         return request
 
+    def reset_sessions(self):
+        """Make each session's next request its first."""
+        self._last_requests.clear()
+
     def sign_request(self, request):
         signer = self.scheme.get_signer(self.config.node_count + request.session)
         statement = build_request_statement(self.config.cluster_id, request.digest)
@@ -221,9 +229,18 @@ class ScriptedNetwork:
             elif isinstance(effect, effects.Persist):
                 disk.records.append(effect.record)
             elif isinstance(effect, SaveCheckpoint):
+                if effect.replaced:
+                    disk.replaced.append(
+                        (
+                            effect,
+                            Disk(disk.status, disk.checkpoint, disk.records[:], len(disk.records)),
+                        )
+                    )
                 disk.checkpoint = effect.checkpoint
                 disk.records.append(effect.safety)
             elif isinstance(effect, effects.MarkRejoined):
                 disk.status = "intact"
+            elif isinstance(effect, effects.SaveConflict):
+                disk.conflict, disk.synced_count = effect.finding, len(disk.records)
             if getattr(effect, "sync", False):
                 disk.synced_count = len(disk.records)

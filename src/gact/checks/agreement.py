@@ -37,8 +37,8 @@ class AgreementChecker:
         rows = segment.find_event_rows("commit_conflict")
         for node, entry, time_us in segment.iterate_records(rows):
             self._findings.add_violation(
-                f"node {node} saw a commit certificate for height {entry.value} that conflicts "
-                "with its log",
+                f"node {node} stopped at evidence of a log up to height {entry.value} that "
+                "conflicts with another",
                 time_us,
             )
 

@@ -225,9 +225,10 @@ def _handle_restart_answer(replica: Replica, answer: RestartAnswer) -> None:
 
 
 def _handle_lost_disk_query(replica: Replica, query: LostDiskQuery) -> None:
-    is_answerable = len(query.nonce) <= _MAX_NONCE_BYTES and not replica.restart.may_sign
-    if is_answerable and admit_query(replica):
-        notice = LostDiskNotice(query.nonce)
+    state = replica.restart
+    is_faulty = state.is_suspect or not state.may_sign
+    if len(query.nonce) <= _MAX_NONCE_BYTES and is_faulty and admit_query(replica):
+        notice = LostDiskNotice(query.nonce, state.is_suspect or state.is_rolled_back)
         replica.effects.append(Send(replica.environment.sender, notice))
 
 

@@ -67,6 +67,16 @@ class MarkRejoined(Effect, frozen=True):
     """Record that the disk is intact again. A synced `Persist` precedes this effect."""
 
 
+class SaveConflict(Effect, frozen=True):
+    """Keep the node stopped at each later start. It holds later messages back as a sync does."""
+
+    finding: str
+
+
+class ExitProcess(Effect, frozen=True):
+    """The stopped node has nothing more to send. In an experiment, its process stays idle."""
+
+
 class SaveCounters(Effect, frozen=True):
     """Replace the node's stored counters. The write starts at once and holds no message back.
 
@@ -94,6 +104,7 @@ TraceEventKind = Literal[
     "advised_peer",  # value: a relay that the node used because `parameters.peers` has it
     "node_banned",  # value: the node that provably signed an invalid share
     "commit_conflict",  # value: the height of a committed block that does not extend the log
+    "stopped",  # value: the committed height; the node has proof of more than f faulty nodes
 ]
 
 

@@ -17,10 +17,13 @@ from gact.guard import decision
 from gact.guard.control import ControlState
 from gact.guard.policy import Policy
 from gact.guard.records import Mode
+from gact.node import stopping
 from gact.node.client_service import PUBLISHING_VIEW, ClientService
 from gact.node.inputs import Input, Start, Submissions, TimerExpiry
 from gact.node.interface import NodeStatus
+from gact.replication.conflicts import ConflictFoundError
 from gact.replication.messages.clients import Forward, ForwardGrant
+from gact.replication.messages.restart import ConflictNotice
 from gact.replication.observation import join_observation
 from gact.replication.replica import Replica, ReplicaState, create_replica_state
 from gact.replication.shared import SharedWork
@@ -35,6 +38,7 @@ class NodeState(Struct, frozen=True, cache_hash=True):
 
     replica: ReplicaState
     mode: Mode = ControlState().mode.mode
+    is_stopped: bool = False  # at a conflict
 
     def get_status(self) -> NodeStatus:
         replica = self.replica
@@ -74,6 +78,8 @@ class CorrectLogic:
     ) -> tuple[NodeState, list[Effect]]:
         shared, previous, mode = self.shared, state.replica, state.mode
         effects: list[Effect] = []
+        if state.is_stopped:
+            return state, stopping.handle_stopped_event(shared, event, environment)
         if type(event) is Submissions:
             ClientService(shared, previous, environment, effects).handle_submissions(event)
             return state, effects
@@ -85,18 +91,29 @@ class CorrectLogic:
 
         fields = astuple(previous)
         replica = Replica(shared, shared.config, environment, effects, update_parameters, *fields)
-        if (handler := shared.protocol.handlers.get(type(event))) is not None:
-            handler(replica, event)
-        elif isinstance(event, TimerExpiry):
-            effects += _report_lateness(environment)
-            shared.protocol.handle_timers(replica)
-        elif isinstance(event, Start):
-            debts_ms = None if event.nonce is None else event.recovered.counters
-            environment.call_routine(_GUARD, self._start_guard, debts_ms, ())
-            shared.protocol.start_replica(replica, event.recovered, event.nonce)
-        elif isinstance(event, Forward | ForwardGrant):
-            ClientService(shared, previous, environment, effects).handle_forward(event)
+        handler, is_stopped = shared.protocol.handlers.get(type(event)), False
+        try:
+            if handler is not None:
+                handler(replica, event)
+            elif isinstance(event, TimerExpiry):
+                effects += _report_lateness(environment)
+                shared.protocol.handle_timers(replica)
+            elif isinstance(event, Start):
+                debts_ms = None if event.nonce is None else event.recovered.counters
+                environment.call_routine(_GUARD, self._start_guard, debts_ms, ())
+                shared.protocol.start_replica(replica, event.recovered, event.nonce)
+                is_stopped = bool(event.recovered.conflict)
+            elif isinstance(event, Forward | ForwardGrant):
+                ClientService(shared, previous, environment, effects).handle_forward(event)
+            elif isinstance(event, ConflictNotice):
+                stopping.handle_notice(replica)
+        except ConflictFoundError as error:
+            effects += stopping.report_stop(replica, error.finding)
+            is_stopped = True
         next_fields = astuple(replica)[_STATE_FIELDS]
+        if is_stopped:
+            effects.append(stopping.stop_node(shared, environment))
+            return NodeState(ReplicaState(*next_fields), mode, is_stopped), effects
         if mode == state.mode and all(map(is_, next_fields, fields)):
             return state, effects
         current, view = ReplicaState(*next_fields), replica.entry.view

@@ -172,38 +172,6 @@ def commit_block(
     return tree, commits
 
 
-def has_conflict(tree: BlockTree, certified: Sequence[Header], protocol: ConsensusProtocol) -> bool:
-    """Return whether the verified chain `certified` proves that another log was committed.
-
-    With at most f faults, each certified block of a later round extends the committed one.
-    """
-    committed, first = tree.committed, certified[0]
-    if any(item.round > committed.round and item.height <= committed.height for item in certified):
-        return True
-    parent = tree.get_commit(first.height - 1)
-    if parent is None or parent.proposal.header.digest == first.parent_qc.block_digest:
-        return False
-    return any(
-        item.round > committed.round or protocol.proves_commit(item, first.height - 1)
-        for item in certified
-    )
-
-
-def contradicts_log(tree: BlockTree, offer: SnapshotOffer) -> bool:
-    """Return whether the anchor of `offer`, if that is valid, is of another log than the node's.
-
-    Along one log, the round grows at least as fast as the height, and no session's head recedes.
-    """
-    blocks = (tree.committed.header, tree.committed.heads), (offer.anchor, offer.heads)
-    (lower, lower_heads), (higher, higher_heads) = sorted(blocks, key=lambda item: item[0].height)
-    if lower.height == higher.height:
-        return lower.digest != higher.digest
-    return higher.round - lower.round < higher.height - lower.height or any(
-        head.sequence >= later_head.sequence and head != later_head
-        for head, later_head in zip(lower_heads, higher_heads, strict=False)
-    )
-
-
 def prune_abandoned_blocks(tree: BlockTree) -> BlockTree:
     """Drop the blocks that no recent block extends.
 

@@ -9,9 +9,10 @@ from gact.core.effects import Effect, Persist, TraceEvent
 from gact.core.environment import Register
 from gact.replication import block_tree
 from gact.replication.blocks import Block, may_carry_payload
+from gact.replication.conflicts import report_commit_conflict
 from gact.replication.effects import SaveCheckpoint
 from gact.replication.mempool import requests as mempool
-from gact.replication.messages.blocks import Header, Proposal, QuorumCertificate
+from gact.replication.messages.blocks import Proposal, QuorumCertificate
 from gact.replication.records import Checkpoint, RecoveredState
 from gact.replication.replica import Replica
 from gact.replication.sync.retention import retire_generation
@@ -57,13 +58,6 @@ def add_certified_proposal(replica: Replica, proposal: Proposal, qc: QuorumCerti
         apply_qc(replica, qc)
 
 
-def report_conflict(replica: Replica, certified: Sequence[Header]) -> bool:
-    """Trace and return whether the verified chain `certified` contradicts the node's log."""
-    if is_conflict := block_tree.has_conflict(replica.tree, certified, replica.shared.protocol):
-        replica.effects.append(TraceEvent("commit_conflict", certified[0].height))
-    return is_conflict
-
-
 def link_orphans(replica: Replica) -> None:
     """Move the orphans whose ancestors have arrived to the tree, and drop obsolete ones."""
     linked_digests = set()
@@ -104,6 +98,8 @@ def commit_block(replica: Replica, block: Block, proof: block_tree.CommitProof) 
 def _record_commits(replica: Replica, effects: Sequence[Effect]) -> None:
     tree = replica.tree
     if effects:
+        if isinstance(effects[0], TraceEvent):
+            report_commit_conflict(replica, effects[0].value)
         replica.effects += effects
         replica.environment[COMMIT_TIME] = replica.environment.now_us
         replica.shared.piece_coder.release_pieces(replica.environment, tree.committed.round)

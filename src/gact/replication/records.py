@@ -44,3 +44,4 @@ class RecoveredState(Struct, frozen=True):
     records: tuple[LogRecord, ...] = ()  # the checkpoint's safety record, then the log in order
     signed_round: int = 0  # if `status` is not "intact": the last round of the signing record
     counters: Counters = ()  # of the last `SaveCounters`, or LOST_COUNTERS
+    conflict: str = ""  # the finding of a `SaveConflict`

@@ -47,6 +47,7 @@ class RestartState(Struct, frozen=True, cache_hash=True):
     is_rejoined: bool = True
     stored_vote_round: int | None = None  # `voted_round` of an intact disk, during the query
     is_rolled_back: bool = False  # during the query, a QC has shown a later vote
+    is_suspect: bool = False  # it has forgotten a vote, and needs a snapshot in place of its log
 
     @property
     def may_sign(self) -> bool:

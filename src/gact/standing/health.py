@@ -11,12 +11,12 @@ from pathlib import Path
 
 from gact.errors import GactError, InputError
 from gact.runtime.launcher.inspection import NodeReport
-from gact.runtime.live.conflicts import ConflictError, check_no_conflict
+from gact.runtime.live.conflicts import CONFLICT_REMEDY, describe_conflict
 from gact.runtime.live.status import read_status
 from gact.spec.node_sets import format_node_set
 from gact.standing.directory import read_settings
 from gact.storage.genesis import GENESIS_NAME
-from gact.storage.inspection import read_disk_status
+from gact.storage.inspection import read_disk_status, read_stored_conflict
 from gact.storage.signing_file import read_signing_record
 from gact.transport.authentication import CHALLENGE_BYTES, PROTOCOL_NAME
 from gact.transport.membership import ClusterDirectory
@@ -74,11 +74,20 @@ def list_node_warnings(cluster: ClusterDirectory, reports: Sequence[NodeReport])
         try:
             if not report.pid and os.path.exists(cluster.get_key_path(report.node)):
                 cluster.check_private_key(report.node)
-                with suppress(OSError):  # `report.disk` shows unreadable data
-                    check_no_conflict(Path(report.data_directory))
-        except (InputError, ConflictError) as error:
+        except InputError as error:
             warnings.append(f"node {report.node} cannot start: {error}")
+    for node, finding in _read_conflicts(cluster, reports).items():
+        warnings.append(f"node {node} cannot start: {describe_conflict(node, finding)}")
     return warnings
+
+
+def _read_conflicts(cluster: ClusterDirectory, reports: Sequence[NodeReport]) -> dict[int, str]:
+    """A node's process outlives its conflict while it tells its peers."""
+    return {
+        node: finding
+        for node, path in ((report.node, Path(report.data_directory)) for report in reports)
+        if (finding := read_stored_conflict(path, cluster.get_disk_identity(node)))
+    }
 
 
 def _has_lost_disk(report: NodeReport) -> bool:
@@ -99,6 +108,8 @@ def lacks_quorum(cluster: ClusterDirectory, reports: Sequence[NodeReport]) -> bo
 
 def describe_halt(cluster: ClusterDirectory, reports: Sequence[NodeReport]) -> str | None:
     """Return the cause and the remedy, or None if this host commits or has simply been stopped."""
+    if conflicts := _read_conflicts(cluster, reports):
+        return f"{name_nodes(conflicts)} stopped at a conflict between logs. {CONFLICT_REMEDY}."
     config, probe_timeout_s = cluster.config, read_probe_timeout_s(cluster)
     # Several hosts may be addresses of this machine, each with its own copy of the directory.
     absent_nodes = [report.node for report in reports if not report.pid and report.disk == "empty"]

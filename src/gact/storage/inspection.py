@@ -7,6 +7,7 @@ from pathlib import Path
 from gact.errors import GactError
 from gact.replication.records import RecoveredState
 from gact.storage.checkpoints import CHECKPOINT_NAME
+from gact.storage.conflicts import CONFLICT_NAME
 from gact.storage.damage import restore_image
 from gact.storage.disk import translate_errors
 from gact.storage.files import Extent
@@ -40,6 +41,14 @@ def read_disk(path: Path, identity: bytes, signed: SignedRounds | None) -> Recov
         image = {item.name: [Extent(item.read_bytes())] for item in paths}
     restore_image(directory := MemoryDirectory(), image)
     return recover_directory(directory, identity, signed).state
+
+
+def read_stored_conflict(path: Path, identity: bytes) -> str:
+    """Return the finding that keeps the node of the data directory stopped, or ""."""
+    with suppress(OSError, GactError):
+        if (path / CONFLICT_NAME).exists():
+            return read_disk(path, identity, None).conflict
+    return ""
 
 
 def has_log_end(path: Path) -> bool:

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from gact.errors import InputError
 from gact.replication.records import DiskStatus, LogRecord, RecoveredState, SafetyRecord
 from gact.storage.checkpoints import CHECKPOINT_NAME, read_checkpoint
+from gact.storage.conflicts import CONFLICT_NAME, read_conflict
 from gact.storage.disk import MIN_PADDING_BYTES
 from gact.storage.files import TEMPORARY_SUFFIX, Directory, write_file
 from gact.storage.genesis import (
@@ -121,13 +122,19 @@ def recover_directory(
         directory.sync()
     obsolete = [format_segment_name(index) for index in indexes if index not in segments]
     obsolete += [CHECKPOINT_NAME + TEMPORARY_SUFFIX] + ([] if stored else [CHECKPOINT_NAME])
+    checkpoint, conflict = stored.checkpoint if stored else None, ""
+    if CONFLICT_NAME in names:
+        conflict = read_conflict(directory, checkpoint.snapshot.height if checkpoint else 0)
+        if not conflict:
+            obsolete.append(CONFLICT_NAME)
+            findings.append("dropped a conflict that version 0.4.0 may have reported falsely")
     for name in obsolete:
         if name in names:
             directory.remove_file(name)
     findings += _truncate_segments(directory, segments)
     directory.sync()
 
-    state = RecoveredState(genesis.status, stored.checkpoint if stored else None, tuple(records))
+    state = RecoveredState(genesis.status, checkpoint, tuple(records), conflict=conflict)
     return DiskRecovery(state, genesis, segments, findings, all_rounds)
 
 
@@ -156,8 +163,8 @@ def _check_single_history(records: list[LogRecord], signed: SignedRounds) -> Sig
         vote_count = _count_later_votes(records, signed)
         raise InputError(
             f"the data directory has {vote_count} votes that the signing record lacks, so it is of "
-            "another history, or the record was restored. Nothing was changed. Remove this data to "
-            "rejoin without it, or stop every node and run `gact cluster recover`"
+            "another history, or the record was restored. Nothing was changed. Stop every node and "
+            "run `gact cluster recover`, or keep this data elsewhere and rejoin without it"
         )
     return None
 

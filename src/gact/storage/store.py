@@ -3,8 +3,8 @@
 import secrets
 import threading
 from collections import deque
-from collections.abc import Callable
-from contextlib import closing
+from collections.abc import Callable, Iterator
+from contextlib import closing, contextmanager
 from functools import partial
 
 from msgspec.structs import replace
@@ -19,6 +19,7 @@ from gact.storage.checkpoints import (
     write_checkpoint,
     write_initial_checkpoint,
 )
+from gact.storage.conflicts import write_conflict
 from gact.storage.files import Directory, Extent, File, StorageError
 from gact.storage.frames import EncodedValue, encode_frame
 from gact.storage.genesis import GENESIS_NAME, Genesis, write_genesis
@@ -285,6 +286,17 @@ class NodeStore:
         except StorageError as error:
             self._disable_writes(error)
             raise
+
+    def save_conflict(self, finding: str) -> None:
+        self.sync()
+        write_conflict(self._directory, finding)
+
+    @contextmanager
+    def hold_files(self) -> Iterator[None]:
+        """Sync the log, and keep a background checkpoint from changing the files meanwhile."""
+        self.sync_log()
+        with self._checkpoint_lock:
+            yield
 
     def close(self) -> None:
         """Wait for a running checkpoint write, and cancel the pending ones. This does not sync."""

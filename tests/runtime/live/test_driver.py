@@ -3,16 +3,25 @@
 import asyncio
 import threading
 import time
+from contextlib import nullcontext
 from unittest.mock import Mock
 
 import pytest
 
-from gact.core.effects import Broadcast, Multicast, Persist, SaveCounters, Send, TraceEvent
+from gact.core.effects import (
+    Broadcast,
+    ExitProcess,
+    Multicast,
+    Persist,
+    SaveConflict,
+    SaveCounters,
+    Send,
+    TraceEvent,
+)
 from gact.core.environment import NEVER
-from gact.crypto.bitmaps import build_bitmap
 from gact.faults.conditions import FaultConditions
 from gact.node.interface import NodeStatus
-from gact.replication.effects import SaveCheckpoint
+from gact.replication.effects import ReplacedVotes, SaveCheckpoint
 from gact.replication.messages.restart import RestartQuery
 from gact.replication.messages.rounds import Vote
 from gact.replication.records import RecoveredState
@@ -32,7 +41,7 @@ SYNCED_VOTE = [Persist("record", sync=True), Send(1, VOTE)]
 
 
 class ScriptedProcess:
-    def __init__(self, run_directory, stops_on_conflict=False):
+    def __init__(self, run_directory, stops_on_conflict=False, data_path=None):
         self.io, self.conditions = Mock(), FaultConditions()
         self.io.journal.record_sent = lambda node, time_us, message: (
             message == VOTE and self.io.journal.record_vote()
@@ -46,6 +55,7 @@ class ScriptedProcess:
             checkpoint_delay_s=0,
             get_conditions=lambda: self.conditions,
             on_error=lambda error: self.driver.stop(error),
+            data_path=data_path,
         )
         self.driver = NodeDriver(
             0,
@@ -252,26 +262,33 @@ async def test_timer_waits_for_the_priority_jobs_of_sessions(tmp_path):
     assert has_priority_jobs.call_count == 20
 
 
-@pytest.mark.parametrize(
-    ("votes", "qc_round", "voters", "should_stop"),
-    [
-        ([VOTE], 2, [0, 1], True),
-        ([VOTE], 1, [0, 1], False),
-        ([VOTE], 2, [1], False),
-        ([], 2, [0], False),
-    ],
-)
+@pytest.mark.parametrize("is_standing", [True, False])
 @run_in_event_loop
-async def test_node_that_voted_below_a_forgotten_vote_stops_before_it_stores_a_snapshot(
-    tmp_path, votes, qc_round, voters, should_stop
+async def test_conflict_is_stored_before_its_notice_and_ends_only_a_standing_node(
+    tmp_path, is_standing
 ):
-    process, checkpoint = ScriptedProcess(tmp_path, stops_on_conflict=True), Mock()
-    process.disk.perform_effect = Mock(return_value=False)
-    checkpoint.offer.qc = Mock(round=qc_round, voters=build_bitmap(voters, NODE_COUNT))
-    process.deliver_event([Send(1, vote) for vote in votes])
-    await wait_until(lambda: process.list_sent_messages() == votes)
-    process.deliver_event([SaveCheckpoint(checkpoint, None, sync=True)])
-    assert process.driver.stopped.done() == should_stop != process.disk.perform_effect.called
-    if should_stop:
-        with pytest.raises(ConflictError, match="forgot its vote of round 2"):
+    process = ScriptedProcess(tmp_path, stops_on_conflict=is_standing)
+    process.deliver_event([SaveConflict("has a finding"), Send(1, QUERY)])
+    await wait_until(process.list_sent_messages)
+    names = [call[0] for call in process.io.mock_calls]
+    assert names.index("store.save_conflict") < names.index("send_packet")
+    process.deliver_event([ExitProcess()])
+    assert process.driver.stopped.done() == is_standing
+    if is_standing:
+        with pytest.raises(ConflictError, match="node 0 has a finding"):
             process.driver.stopped.result()
+
+
+@run_in_event_loop
+async def test_log_is_copied_before_a_snapshot_replaces_it(tmp_path):
+    (data_path := tmp_path / "data").mkdir()
+    (data_path / "checkpoint").write_text("own")
+    process, checkpoint = ScriptedProcess(tmp_path, data_path=data_path), Mock()
+    checkpoint.offer.anchor.round, store = 7, process.io.store
+    store.hold_files = nullcontext
+    store.save_checkpoint = lambda *_: (data_path / "checkpoint").write_text("fetched")
+    effect = SaveCheckpoint(checkpoint, None, sync=True, replaced=ReplacedVotes(False))
+    process.deliver_event([effect, Send(1, QUERY)])
+    await wait_until(process.list_sent_messages)
+    assert (data_path / "checkpoint").read_text() == "fetched"
+    assert (data_path / "replaced/round-7/0/checkpoint").read_text() == "own"

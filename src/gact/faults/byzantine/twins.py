@@ -30,6 +30,8 @@ from gact.faults.byzantine.wrapper import Attack, Behavior, InnerStep, restrict_
 from gact.guard.records import Mode
 from gact.node.inputs import Input, Start, Submissions, TimerExpiry
 from gact.node.step import CorrectLogic, NodeState
+from gact.node.stopping import NOTICE_TIMER
+from gact.replication.conflicts import HAS_SHARED_KEY
 from gact.replication.effects import Resend
 from gact.replication.messages.blocks import Certificates, Header, Proposal
 from gact.replication.messages.payloads import Piece
@@ -212,16 +214,17 @@ class EquivocatingNode(Behavior):
 
     def _start_instances(self, attack: Attack) -> None:
         attack.behaviors[self] = (attack.node,) * len(self._names)
+        attack.environment[HAS_SHARED_KEY] = 1
         for names in self._names:
             _TwinEnvironment(attack, names).copy_parameters()
-            for register in (ROUND_START, ROUND_TIMER, LEADER_TIMER):
+            for register in (ROUND_START, ROUND_TIMER, LEADER_TIMER, HAS_SHARED_KEY):
                 attack.environment[names[register]] = attack.environment[register]
 
     def _end_instances(self, attack: Attack) -> None:
         if attack.behaviors[self] is not None:
             attack.behaviors[self] = None
             for names in self._names:
-                for timer in self.logic.shared.protocol.timers:
+                for timer in (*self.logic.shared.protocol.timers, NOTICE_TIMER):
                     attack.environment[names[timer]] = NEVER
 
     def _route_input(self, attack: Attack, event: Input) -> list[Input | None]:

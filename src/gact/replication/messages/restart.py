@@ -1,4 +1,4 @@
-"""The peers' messages that tell a restarted node when it may vote."""
+"""The peers' messages that tell a restarted node when it may vote, and any node when to stop."""
 
 from gact.replication.messages.blocks import Certificates
 from gact.replication.messages.encoding import WireStruct
@@ -48,3 +48,8 @@ class LostDiskQuery(WireStruct, frozen=True, tag=36):
 
 class LostDiskNotice(WireStruct, frozen=True, tag=37):
     nonce: bytes
+    is_rolled_back: bool = False  # with its signing record, so its disk looks intact
+
+
+class ConflictNotice(WireStruct, frozen=True, tag=38):
+    """From a node that has stopped, because more than f nodes are faulty."""

@@ -7,6 +7,7 @@ from gact.replication.messages.finalization import Finalization, FinalizeQuery, 
 from gact.replication.messages.launcher import TimeZero
 from gact.replication.messages.payloads import PayloadQuery, PayloadResponse, Piece, PieceQuery
 from gact.replication.messages.restart import (
+    ConflictNotice,
     LostDiskNotice,
     LostDiskQuery,
     Poll,
@@ -65,6 +66,7 @@ PeerMessage = (
     | RestartAnswer
     | LostDiskQuery
     | LostDiskNotice
+    | ConflictNotice
     | LeaderProbe
     | LeaderProbeAnswer
     | PollQuery

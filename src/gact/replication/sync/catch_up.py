@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from gact.core.effects import Send
 from gact.core.environment import NEVER, Register, Slot, Timer
 from gact.core.local import get_maximum, get_minimum, read_exact
-from gact.replication import sources
+from gact.replication import conflicts, sources
 from gact.replication.messages.sync import SyncQuery
 from gact.replication.payloads import lateness
 from gact.replication.replica import Replica
@@ -41,12 +41,20 @@ def is_lagging(replica: Replica) -> bool:
     return replica.tree.tip.round < replica.entry.high_qc.round
 
 
+def _has_recent_download(replica: Replica) -> bool:
+    """Only a download leads a node to another history. Its log has not yet passed the last one."""
+    return replica.tree.committed.round <= replica.environment[_DOWNLOADED_ROUND]
+
+
 def update_timer(replica: Replica) -> None:
     """Start or stop after the highest QC or the tip has changed."""
     environment = replica.environment
     if not is_lagging(replica):
         _stop_fetching(replica, NEVER)
-    elif environment[DOWNLOAD_TIMER] == NEVER:
+        return
+    if _has_recent_download(replica):
+        conflicts.check_own_vote(replica)
+    if environment[DOWNLOAD_TIMER] == NEVER:
         # The payload may still be in the relay tree.
         relay_tree, header = replica.shared.relay_tree, replica.tree.tip.header
         if relay_tree.has_shared_links:
@@ -54,11 +62,6 @@ def update_timer(replica: Replica) -> None:
         delay_us = min(relay_tree.estimate_delay_us(header), replica.config.base_timeout_us // 4)
         delay_us += relay_tree.compute_stagger_us(environment.node_id, header)
         environment[DOWNLOAD_TIMER] = environment.now_us + delay_us
-
-
-def suspend_fetching(replica: Replica) -> None:
-    """The certified chain conflicts with the log, so any further source would send the same."""
-    _stop_fetching(replica, replica.environment.now_us + replica.config.max_query_timeout_us)
 
 
 def _stop_fetching(replica: Replica, deadline_us: int) -> None:
@@ -109,7 +112,7 @@ def _is_short_gap(replica: Replica) -> bool:
         _is_near(replica)
         and replica.restart.is_caught_up
         and not replica.shared.relay_tree.has_shared_links  # a download prefers the node's host
-        and replica.tree.committed.round > replica.environment[_DOWNLOADED_ROUND]
+        and not _has_recent_download(replica)
         and not lateness.flag_slow_link(replica)
     )
 
@@ -168,6 +171,9 @@ def continue_download(pool: SourcePool) -> None:
         state.qc_round, state.qc_us = qc_round, pool.now_us
     pool.expire_queries()
     snapshot_transfer.update_transfer(pool)
+    conflicts.check_own_vote(replica)
+    if state.offer is not None:
+        conflicts.check_snapshot(replica, state.offer)
     listing.remove_held_payloads(pool)
     _send_queries(pool)
     # Without a pending query, it awaits proposals or excluded sources.

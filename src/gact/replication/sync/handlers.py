@@ -8,8 +8,8 @@ from msgspec.structs import replace
 from gact.core.effects import TraceEvent
 from gact.core.local import read_exact
 from gact.crypto.hashing import DIGEST_BYTES
-from gact.replication import block_tree, chain
-from gact.replication.effects import SaveCheckpoint
+from gact.replication import chain, conflicts
+from gact.replication.effects import ReplacedVotes, SaveCheckpoint
 from gact.replication.messages.blocks import Certificates
 from gact.replication.messages.sync import (
     MAX_RESPONSE_BLOCK_COUNT,
@@ -47,9 +47,9 @@ def _handle_sync_response(replica: Replica, response: SyncResponse) -> None:
     payloads: list[Payload] = []
     is_valid = _add_blocks(replica, response, payloads)
     headers = [proposal.header for proposal in response.proposals]
-    if is_valid and headers and chain.report_conflict(replica, headers):
-        catch_up.suspend_fetching(replica)
-        return
+    protocol = replica.shared.protocol
+    if is_valid and headers and conflicts.has_conflict(replica.tree, headers, protocol):
+        conflicts.report_commit_conflict(replica, headers[0].height)
     chain.link_orphans(replica)
     has_advanced = replica.tree.tip is not previous_tip
     if is_short and has_advanced and not payloads:
@@ -61,7 +61,7 @@ def _handle_sync_response(replica: Replica, response: SyncResponse) -> None:
         listing.add_payloads(pool, payloads)
         catch_up.continue_download(pool)
     if has_advanced:
-        replica.shared.protocol.update_after_progress(replica)
+        protocol.update_after_progress(replica)
 
 
 def _add_blocks(replica: Replica, response: SyncResponse, omitted: list[Payload]) -> bool:
@@ -88,9 +88,8 @@ def _add_blocks(replica: Replica, response: SyncResponse, omitted: list[Payload]
 def _handle_snapshot_offer(replica: Replica, offer: SnapshotOffer) -> None:
     if not catch_up.has_download(replica):
         return
-    if block_tree.contradicts_log(replica.tree, offer) and is_valid_offer(offer, replica.shared):
-        replica.effects.append(TraceEvent("commit_conflict", offer.anchor.height))
-        return
+    if conflicts.contradicts_log(replica.tree, offer) and is_valid_offer(offer, replica.shared):
+        conflicts.report_commit_conflict(replica, offer.anchor.height)
     pool = catch_up.open_download(replica)
     if source := pool.sources.get(read_exact(replica.environment.sender)):
         snapshot_transfer.record_offer(pool, source, offer)
@@ -112,12 +111,14 @@ def _handle_chunk_response(replica: Replica, response: ChunkResponse) -> None:
 
 
 def _install_checkpoint(replica: Replica, checkpoint: Checkpoint) -> None:
+    has_votes = conflicts.has_voted_since_checkpoint(replica)
+    replaced = ReplacedVotes(replica.restart.is_suspect) if has_votes else None
     chain.install_checkpoint(replica, checkpoint)
     replica.effects.append(TraceEvent("snapshot_installed", checkpoint.snapshot.height))
     replica.shared.protocol.adopt_certificates(replica, Certificates(checkpoint.offer.qc, None))
     record = replica.safety.build_record(replica.entry.certificates)
     # The blocks that follow are useless on the disk without this snapshot.
-    replica.effects.append(SaveCheckpoint(checkpoint, record, sync=True))
+    replica.effects.append(SaveCheckpoint(checkpoint, record, sync=True, replaced=replaced))
     chain.link_orphans(replica)
 
 

@@ -14,7 +14,6 @@ from gact.runtime.launcher.process_locks import (
     get_node_name,
     hold_process_lock,
 )
-from gact.runtime.live.conflicts import persist_conflict
 from gact.runtime.live.launch import NodeLaunch
 from gact.spec.experiment import ExperimentSpec
 from gact.transport.membership import ClusterDirectory, Endpoint
@@ -29,10 +28,7 @@ class NodeJob(Struct, frozen=True, tag=True):
         cluster, _ = load_cluster(self.launch.cluster_directory)
 
         def run_job(wait_for_start: WaitForStart) -> None:
-            with (
-                hold_process_lock(cluster.path, get_node_name(self.launch.node)),
-                persist_conflict(Path(self.launch.data_directory)),
-            ):
+            with hold_process_lock(cluster.path, get_node_name(self.launch.node)):
                 run_node(self.launch, wait_for_start)
 
         return run_job

@@ -7,19 +7,21 @@ import time
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
+from pathlib import Path
 
-from gact.core.effects import MarkRejoined, Persist, SaveCounters
+from gact.core.effects import MarkRejoined, Persist, SaveConflict, SaveCounters
 from gact.faults.conditions import FaultConditions
 from gact.replication.effects import SaveCheckpoint
 from gact.replication.messages.blocks import Proposal
 from gact.replication.records import Checkpoint, LogRecord
 from gact.storage.files import StorageError
 from gact.storage.frames import EncodedValue
+from gact.storage.replaced_logs import keep_replaced_log
 from gact.storage.store import NodeStore
 from gact.trace.journal import JournalRecorder
 from gact.transport.packets import Packet
 
-DiskEffect = Persist | SaveCheckpoint | MarkRejoined | SaveCounters
+DiskEffect = Persist | SaveCheckpoint | MarkRejoined | SaveCounters | SaveConflict
 
 MAX_UNSYNCED_RECORD_COUNT = 16
 """Bounds the records held for the trace by a node that follows the chain without voting."""
@@ -30,7 +32,8 @@ _MAX_BLOCKING_SYNC_NS = 100_000_000
 class NodeDisk:
     """Appends in the event loop and syncs in threads. `on_error` receives a thread's failure.
 
-    While `may_block` returns True and the disk is fast, it syncs in the event loop too.
+    While `may_block` returns True and the disk is fast, it syncs in the event loop too. With
+    `data_path`, the store's directory, it keeps each log that a fetched snapshot replaces.
     """
 
     def __init__(
@@ -43,6 +46,7 @@ class NodeDisk:
         get_conditions: Callable[[], FaultConditions],
         on_error: Callable[[Exception], None],
         may_block: Callable[[], bool] = lambda: False,
+        data_path: Path | None = None,
     ) -> None:
         self.sync_wait_ns = 0
         self.checkpoint: Checkpoint | None = None  # the last since the start
@@ -54,6 +58,7 @@ class NodeDisk:
         self._get_conditions = get_conditions
         self._on_error = on_error
         self._may_block = may_block
+        self._data_path = data_path
         self._loop = asyncio.get_running_loop()
         self._sync_thread = ThreadPoolExecutor(1, "sync")
         self._last_sync: Future[None] = Future()
@@ -78,6 +83,9 @@ class NodeDisk:
         if isinstance(effect, MarkRejoined):
             self.start_sync(on_synced, store.mark_rejoined)
             return True
+        if isinstance(effect, SaveConflict):
+            self.start_sync(on_synced, partial(store.save_conflict, effect.finding))
+            return True
         if isinstance(effect, Persist):
             packet, record = self.received_proposal, effect.record
             if packet is not None and packet.message is record and type(record) is Proposal:
@@ -92,8 +100,7 @@ class NodeDisk:
             return needs_sync
         self.checkpoint = effect.checkpoint
         if effect.sync:
-            save = partial(store.save_checkpoint, effect.checkpoint, effect.safety)
-            self.start_sync(on_synced, save)
+            self.start_sync(on_synced, partial(self._install_checkpoint, effect))
         else:
             self._waiting_checkpoint = store.begin_checkpoint(effect.checkpoint, effect.safety)
             self._schedule_checkpoint()
@@ -128,6 +135,18 @@ class NodeDisk:
         self._waiting_checkpoint, self._is_closed = None, True
         self._sync_thread.shutdown()
         self._checkpoint_thread.shutdown()
+
+    def _install_checkpoint(self, effect: SaveCheckpoint) -> None:
+        if self._data_path is not None and effect.replaced is not None:
+            snapshot_round = effect.checkpoint.offer.anchor.round
+            with self._store.hold_files():
+                keep_replaced_log(
+                    self._data_path,
+                    self._node_id,
+                    snapshot_round,
+                    effect.replaced.has_forgotten_vote,
+                )
+        self._store.save_checkpoint(effect.checkpoint, effect.safety)
 
     def _submit_job(
         self, thread: ThreadPoolExecutor, job: Callable[[], None], on_done: Callable[[], object]

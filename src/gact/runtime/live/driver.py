@@ -12,19 +12,17 @@ from typing import NamedTuple
 
 from msgspec.structs import asdict
 
-from gact.core.effects import Effect, Multicast, TraceEvent, Transmission
-from gact.crypto.bitmaps import has_node
+from gact.core.effects import Effect, ExitProcess, Multicast, SaveConflict, Transmission
 from gact.evidence.entries import SentQuery
 from gact.guard.hints import ReceivedHint
 from gact.guard.records import Decision
 from gact.node.interface import NodeInterface
-from gact.replication.effects import SaveCheckpoint
-from gact.replication.messages.blocks import Proposal, QuorumCertificate
+from gact.replication.messages.blocks import Proposal
 from gact.replication.messages.payloads import Piece
 from gact.replication.messages.rounds import Vote
 from gact.replication.messages.unions import FetchQuery
 from gact.replication.records import RecoveredState
-from gact.runtime.live.conflicts import ConflictError
+from gact.runtime.live.conflicts import ConflictError, describe_conflict
 from gact.runtime.live.disk import DiskEffect, NodeDisk
 from gact.runtime.live.status import ProcessStatus
 from gact.runtime.replay.outputs import record_output
@@ -81,7 +79,7 @@ class NodeDriver:
         self._actions: deque[_OutgoingPacket | DiskEffect] = deque()
         self._is_blocked = False
         self._is_leader = False
-        self._last_vote_round = 0  # since the start
+        self._conflict = ""  # the finding at which the node has stopped
         self._timer: asyncio.TimerHandle | None = None
         self._timer_deadline_us: int | None = None
         self.stopped: asyncio.Future[None] = self._loop.create_future()
@@ -94,7 +92,7 @@ class NodeDriver:
         nonce: bytes | None,
     ) -> None:
         self._transport, self._publish_decision = transport, publish_decision
-        now_us = self._clock.get_time_us()
+        now_us, self._conflict = self._clock.get_time_us(), recovered.conflict
         self._journal.record_start(self._node_id, now_us, recovered)
         fingerprints = self._queue_effects(now_us, self._node.start(now_us, recovered, nonce), None)
         if self._inputs is not None:
@@ -180,8 +178,6 @@ class NodeDriver:
                 destinations = get_destinations(effect)
                 if destinations is None:
                     destinations = self._other_nodes
-                if type(effect.message) is Vote:
-                    self._last_vote_round = max(self._last_vote_round, effect.message.round)
                 if isinstance(effect.message, FetchQuery):
                     for destination in destinations:
                         self._journal.record_entry(self._node_id, SentQuery(), destination)
@@ -190,43 +186,18 @@ class NodeDriver:
                     fingerprints += compute_fingerprint(effect, packet.digest)
                 self._actions.append(_OutgoingPacket(destinations, packet))
             elif isinstance(effect, DiskEffect):
-                if type(effect) is SaveCheckpoint and effect.sync:  # it was fetched
-                    self._check_forgotten_vote(effect.checkpoint.offer.qc)
+                if type(effect) is SaveConflict:
+                    self._conflict = effect.finding
                 self._actions.append(effect)
+            elif type(effect) is ExitProcess and self._stops_on_conflict:
+                raise ConflictError(describe_conflict(self._node_id, self._conflict))
             else:
                 record_output(self._journal, self._node_id, now_us, effect)
                 if isinstance(effect, Decision):
                     self._publish_decision(effect)
-                elif type(effect) is TraceEvent and effect.kind == "commit_conflict":
-                    self._handle_conflict(
-                        f"and a peer have committed conflicting logs, at or below height "
-                        f"{effect.value}"
-                    )
         if effects:
             self._update_status()
         return fingerprints
-
-    def _check_forgotten_vote(self, qc: QuorumCertificate) -> None:
-        """Keep a snapshot from replacing what the node has voted for since a rollback.
-
-        Only a node whose signing record was rolled back votes below a round that it had voted in.
-        The snapshot's session heads reveal no conflict if each of them is ahead of the log's.
-        """
-        last_round = self._last_vote_round
-        if 0 < last_round < qc.round and has_node(qc.voters, self._node_id):
-            self._handle_conflict(
-                f"has voted in round {last_round} after it forgot its vote of round {qc.round}, "
-                "so it and a peer may have committed conflicting logs"
-            )
-
-    def _handle_conflict(self, finding: str) -> None:
-        if self._stops_on_conflict:
-            self._journal.flush()
-            raise ConflictError(
-                f"node {self._node_id} {finding}: directories were restored from different times, "
-                "or more than f nodes are faulty. If the other nodes commit, replace this node's "
-                "disk to adopt their log; otherwise stop every node and run `gact cluster recover`"
-            )
 
     def _update_status(self) -> None:
         status = self._node.get_status()

@@ -80,7 +80,7 @@ async def _serve_node(
     listeners: list[socket.socket],
     wait_for_start: Callable[[], int],
 ) -> None:
-    node_id, spec = launch.node, launch.spec
+    node_id, spec, is_standing = launch.node, launch.spec, launch.run_directory is None
     node = create_node(spec, directory, shared, node_id)
     with ExitStack() as stack:
         journal, inputs = _open_trace(launch, shared, directory.membership.epoch)
@@ -108,6 +108,7 @@ async def _serve_node(
             get_conditions=lambda: faults.get_conditions(clock.get_time_us()),
             on_error=lambda error: driver.stop(error),
             may_block=lambda: not transport.has_pending_output(),
+            data_path=files.path if is_standing else None,
         )
         stack.callback(disk.close)
         await asyncio.sleep((1000 - clock.get_time_us()) / 1e6)
@@ -135,7 +136,7 @@ async def _serve_node(
             publish_status=status.write_status,
             on_vote=use_idle_time,
             on_step=throttle.stretch_cpu_time,
-            stops_on_conflict=launch.run_directory is None,  # an experiment's checker reports it
+            stops_on_conflict=is_standing,  # an experiment's checker reports it
         )
         for signal_number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(signal_number, driver.stop)
@@ -146,7 +147,6 @@ async def _serve_node(
             elif not packet.message.unix_ns:
                 transport.send(sender, TimeZero(time_zero_ns))
 
-        is_standing = launch.run_directory is None
         shaper = LinkShaper(spec, node_id, directory.path, clock, is_standing)
         transport: TcpTransport = TcpTransport(
             directory, node_id, receive_packet, shaper, decode_session_message

@@ -55,6 +55,8 @@ def build_files(history: DiskHistory) -> tuple[MemoryDirectory, MemoryRegister]:
             store.sync_signing_record()
         elif kind == layout.REJOINED:
             store.mark_rejoined()
+        elif kind == layout.CONFLICT_SAVED:
+            store.save_conflict(item.finding)
         elif kind == layout.COUNTERS_SAVED:
             store.set_counters(item.counters)
             store.sync_signing_record()

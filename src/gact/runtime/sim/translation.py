@@ -186,6 +186,11 @@ class Translator:
         self.words += (layout.WRITE_DISK, self._objects.add_object(effect), layout.REJOINED, 0)
         self.disk_operation_count += 1
 
+    def _add_conflict(self, effect: effects.SaveConflict) -> None:
+        operation = self._objects.add_object(effect)
+        self.words += (layout.WRITE_DISK, operation, layout.CONFLICT_SAVED, 0)
+        self.disk_operation_count += 1
+
     def _add_counters(self, effect: SaveCounters) -> None:
         self.words += (layout.SAVE_COUNTERS, self._objects.add_object(effect), 0, 0)
         self.disk_operation_count += 1
@@ -253,6 +258,8 @@ _TRANSLATIONS: dict[type, Callable[[Translator, Any], None]] = {
     effects.Persist: Translator._add_persist,
     SaveCheckpoint: Translator._add_checkpoint,
     effects.MarkRejoined: Translator._add_rejoin,
+    effects.SaveConflict: Translator._add_conflict,
+    effects.ExitProcess: lambda translator, effect: None,
     SaveCounters: Translator._add_counters,
     Commit: Translator._add_commit,
     ModelledDecoding: Translator._add_decoding,

@@ -16,12 +16,12 @@ from gact.standing.directory import (
 )
 from gact.standing.health import find_listening_nodes, name_nodes
 from gact.standing.recovery.backups import read_backups
+from gact.standing.recovery.choices import execute_last_history
 from gact.standing.recovery.disks import (
     STALE_STATUS,
     UNFENCED_STATUS,
     UNRECORDED_STATUS,
     create_epoch_blocks,
-    execute_last_history,
     read_disks,
 )
 from gact.standing.recovery.epochs import RecoveryResult, create_epoch
@@ -74,6 +74,11 @@ def recover_cluster(
             summary.append(
                 "If a restore by an earlier release deleted the missing signing records, this "
                 f"chain is the abandoned one: leave out the data of {name_nodes(nodes)}."
+            )
+        if stopped_nodes := {item.disk.node for item in histories if item.conflict}:
+            summary.append(
+                f"Keep every old disk: {name_nodes(stopped_nodes)} stopped at a conflict, so any "
+                "of them may hold the last copy of an acknowledged command."
             )
         if risk and not accepts_loss:
             if UNFENCED_STATUS in statuses and not is_one_host(cluster):

@@ -17,6 +17,7 @@ from gact.standing.start_checks import (
     EPOCH_MEMBERSHIP_FILE,
 )
 from gact.storage.inspection import has_store, read_identity
+from gact.storage.replaced_logs import REPLACED_DIRECTORY
 from gact.transport.membership import (
     ClusterDirectory,
     Membership,
@@ -102,6 +103,7 @@ def find_node_files(root: Path, cluster: ClusterDirectory) -> NodeFiles:
                     f"{paths_by_identity[identity]} and {path}; expected a directory with one"
                 )
             files.disks.append(DiskCopy(node, path))
+            directory_names[:] = [name for name in directory_names if name != REPLACED_DIRECTORY]
     return files
 
 

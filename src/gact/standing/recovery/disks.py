@@ -5,10 +5,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
-from msgspec.structs import replace
-
 from gact.consensus.restart.epochs import (
-    KeptChain,
     SurvivingBlocks,
 )
 from gact.errors import InputError
@@ -32,7 +29,6 @@ from gact.standing.recovery.disk_copies import (
 from gact.standing.recovery.histories import (
     DiskHistory,
     collect_block_digests,
-    find_later_history,
 )
 from gact.standing.upgrades import predates_signing_record
 from gact.storage.files import StorageError
@@ -42,6 +38,7 @@ from gact.storage.inspection import (
     read_identity,
 )
 from gact.storage.recovery import has_unrecorded_votes
+from gact.storage.replaced_logs import list_replaced_logs
 from gact.storage.signing import SignedRounds
 from gact.storage.signing_file import read_signing_record
 from gact.transport.membership import (
@@ -68,22 +65,6 @@ def create_epoch_blocks(cluster: ClusterDirectory) -> SurvivingBlocks:
     with suppress(InputError):  # each disk of the epoch has this state or a later one
         blocks.add_disk(read_initial_state(cluster))
     return blocks
-
-
-def execute_last_history(
-    cluster: ClusterDirectory,
-    blocks: SurvivingBlocks,
-    histories: list[DiskHistory],
-    stale_nodes: list[int],
-) -> KeptChain:
-    kept = blocks.execute_highest_chain()
-    later = find_later_history(cluster.membership, blocks, kept, histories, stale_nodes)
-    if not 0 < len(later) < len(histories):
-        return kept
-    blocks = create_epoch_blocks(cluster)
-    for disk in (item.disk for item in later):
-        blocks.add_disk(read_disk(disk.path, cluster.get_disk_identity(disk.node), SignedRounds()))
-    return replace(execute_last_history(cluster, blocks, later, []), has_conflict=True)
 
 
 def read_disks(
@@ -138,7 +119,8 @@ def read_disks(
         if state:
             blocks.add_disk(state)
             digests = collect_block_digests(state)
-            histories.append(DiskHistory(disk, digests, status == "intact"))
+            histories.append(DiskHistory(disk, digests, status == "intact", state.conflict))
+        histories += _read_replaced_logs(cluster, disk, blocks)
         if state and status == "intact":
             stored = [item.voted_round for item in state.records if isinstance(item, SafetyRecord)]
             voted_rounds[disk.node] = max([voted_rounds.get(disk.node, 0), *stored])
@@ -160,6 +142,19 @@ def read_disks(
     entered_round = max((item.entered_round for item in signed_rounds.values()), default=0)
     fenced_rounds = {node: current_rounds[node].entered_round for node in voted_rounds}
     return DiskSummary(statuses, entered_round, histories, stale_nodes, voted_rounds, fenced_rounds)
+
+
+def _read_replaced_logs(
+    cluster: ClusterDirectory, disk: DiskCopy, blocks: SurvivingBlocks
+) -> list[DiskHistory]:
+    """Add the logs that snapshots have replaced on `disk` to `blocks`."""
+    histories = []
+    for log in list_replaced_logs(disk.path, disk.node):
+        copy = DiskCopy(disk.node, log.path)
+        if state := read_copy(copy, cluster.get_disk_identity(disk.node), SignedRounds()):
+            blocks.add_disk(state)
+            histories.append(DiskHistory(copy, collect_block_digests(state), False, replaced=log))
+    return histories
 
 
 def _hides_truncation(disk: DiskCopy, state: RecoveredState) -> bool:

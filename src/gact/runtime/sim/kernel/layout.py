@@ -131,7 +131,8 @@ CALL_WIDTH = 78  # RETURN_VALUES fills three columns at a time
     COUNTERS_SAVED,
     CHECKPOINT_BEGUN,
     CHECKPOINT_ENDED,
-) = range(8)
+    CONFLICT_SAVED,
+) = range(9)
 
 NEXT_REPORT = REPORT_WIDTH
 """The column that links the unused pending reports, and each node's without an early copy."""

@@ -1,0 +1,97 @@
+"""When a node concludes that a peer has another log, and what it does then."""
+
+from random import Random
+
+import pytest
+
+from gact.core.effects import ExitProcess, Transmission
+from gact.replication import conflicts
+from gact.replication.messages.restart import ConflictNotice
+from tests.support.conflict_schedules import (
+    has_put,
+    list_stopped_nodes,
+    put_beside_abandoned_history,
+    run_late_responses,
+)
+from tests.support.scripted_network import ScriptedNetwork
+
+PROTOCOLS = ["jolteon", "simplex"]
+
+
+def find_ancestor_anchor(node_count, protocol):
+    seeds = range(20)
+    outcomes = (run_late_responses(Random(seed), node_count, protocol) for seed in seeds)
+    assert "ancestor anchor" in outcomes
+
+
+@pytest.mark.parametrize("protocol", PROTOCOLS)
+@pytest.mark.parametrize("node_count", [4, 5, 6])
+def test_late_rival_of_a_snapshots_anchor_stops_no_node(node_count, protocol):
+    find_ancestor_anchor(node_count, protocol)
+
+
+@pytest.mark.parametrize("protocol", PROTOCOLS)
+def test_schedules_catch_a_node_that_takes_an_anchor_for_directly_committed(protocol, monkeypatch):
+    monkeypatch.setattr(conflicts, "_get_proof_round", lambda tree: tree.committed.round)
+    with pytest.raises(AssertionError, match="a node has stopped within f faults"):
+        find_ancestor_anchor(4, protocol)
+
+
+def start_abandoned_history(node_count, protocol="jolteon", is_restart=False):
+    """The last nodes have a hidden history, which has the votes of the first f + 1 nodes."""
+    network = ScriptedNetwork(node_count, protocol=protocol, snapshot_interval_block_count=8)
+    restored_nodes = range(network.config.quorum)
+    absent_nodes = range(network.config.quorum, node_count)
+    writers = [*restored_nodes[: network.config.quorum - len(absent_nodes)], *absent_nodes]
+    put = put_beside_abandoned_history(network, writers, restored_nodes, 30)
+    for node in range(node_count) if is_restart else absent_nodes:
+        network.start_node(node)
+    return network, put
+
+
+@pytest.mark.parametrize("protocol", PROTOCOLS)
+@pytest.mark.parametrize("node_count", [4, 5, 6, 9])
+@pytest.mark.parametrize("is_restart", [False, True])
+def test_no_quorum_continues_once_the_voters_of_both_histories_have_met(
+    node_count, protocol, is_restart
+):
+    network, put = start_abandoned_history(node_count, protocol, is_restart)
+    network.run_for(10)
+    assert list_stopped_nodes(network) == list(range(node_count))
+    assert is_restart or all(has_put(network, node, put) for node in range(network.config.f + 1))
+    assert len(network.list_effects(ExitProcess)) == node_count
+
+
+def test_stopped_nodes_stay_until_the_remaining_quorum_has_their_notices():
+    network, _ = start_abandoned_history(6)
+    network.drop_messages(lambda _, node, message: isinstance(message, ConflictNotice) and node > 1)
+    network.run_for(30)
+    assert list_stopped_nodes(network) == [0, 1] and not network.list_effects(ExitProcess)
+    assert [len(disk.replaced) for disk in network.disks] == [0, 0, 1, 1, 0, 0]
+    network.drop_messages(lambda sender, destination, message: False)
+    network.run_for(6)
+    assert len(list_stopped_nodes(network)) == len(network.list_effects(ExitProcess)) == 6
+
+
+def test_notices_of_f_nodes_stop_no_node_and_one_more_does():
+    network = ScriptedNetwork(7)
+    for sender in (1, 2, 1, 2):
+        network.deliver(sender, 0, ConflictNotice())
+    network.run_until_commits(2)
+    assert not list_stopped_nodes(network)
+    network.deliver(3, 0, ConflictNotice())
+    assert list_stopped_nodes(network) == [0]
+
+
+def test_restarted_node_with_a_conflict_sends_only_notices_and_exits():
+    network = ScriptedNetwork()
+    network.run_until_commits(2)
+    network.disks[0].conflict, height = "a finding", network.get_height(0)
+    network.start_node(0)
+    network.transcript.clear()
+    network.run_for(30)
+    assert {effect.message for effect in network.list_effects(Transmission, 0)} == {
+        ConflictNotice()
+    }
+    assert network.list_effects(ExitProcess) == [ExitProcess()]
+    assert network.get_height(0) <= height < network.get_height(1) - 10
