@@ -1,6 +1,6 @@
 """Recovery from arbitrary file contents."""
 
-from hypothesis import given, settings
+from hypothesis import example, given, settings
 from hypothesis import strategies as st
 from msgspec import Raw, msgpack
 
@@ -21,6 +21,7 @@ NAMES = st.sampled_from(list(CONTENTS))
 
 @fuzz
 @given(st.dictionaries(NAMES, st.none() | EDITS, min_size=1))
+@example({"log-0000000001": [(347, 1, b"")], "log-0000000002": [(0, 1, b"")]})
 def test_recovery_returns_only_stored_values_and_leaves_a_usable_store(edits_by_name):
     contents = {
         name: apply_edits(data, edits)

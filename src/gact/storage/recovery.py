@@ -78,6 +78,7 @@ def recover_directory(
         and last_index > genesis.first_required_segment
         and last_index - 1 in segments
         and is_interrupted_switch(segments[last_index - 1], segments[last_index])
+        and not _has_damaged_synced_record(segments[last_index], last_index, genesis.marker_nonce)
     ):
         del segments[last_index]
 
@@ -178,15 +179,19 @@ def _find_log_damage(
         findings.append(f"a log segment from index {first_required} to {last_index} is missing")
     for index, scan in segments.items():
         is_incomplete = index < last_index and not scan.has_end_marker
-        # If the first frame is damaged, the segment may have either version.
-        keys = {scan.checksum_key, StartMarker(marker_nonce, index).derive_checksum_key()}
-        markers = [bind_frame(encode_marker(marker_nonce, index), key) for key in keys]
-        if is_incomplete or any(marker.data in scan.remainder for marker in markers):
+        if is_incomplete or _has_damaged_synced_record(scan, index, marker_nonce):
             findings.append(
                 f"{format_segment_name(index)} has a damaged synced record "
                 f"at offset {scan.valid_bytes}"
             )
     return findings
+
+
+def _has_damaged_synced_record(scan: SegmentScan, index: int, marker_nonce: bytes) -> bool:
+    # If the first frame is damaged, the segment may have either version.
+    keys = {scan.checksum_key, StartMarker(marker_nonce, index).derive_checksum_key()}
+    markers = [bind_frame(encode_marker(marker_nonce, index), key) for key in keys]
+    return any(marker.data in scan.remainder for marker in markers)
 
 
 def _lacks_checkpoint_vote(segments: dict[int, SegmentScan], voted_round: int) -> bool:
