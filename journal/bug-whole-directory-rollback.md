@@ -44,6 +44,8 @@ of different times, a put that three of them had acknowledged vanished, and ever
 One order remains undetectable. The restored nodes commit, restart, and get the snapshot before their next vote, with no proof in
 its rounds or heads. Their disks then equal those of nodes that were rolled back and have not run.
 
+conflict-rule.md has since replaced both rules, and stops the nodes in that order too.
+
 On four live hosts, each rule alone stopped the three nodes, and `recover` then kept their put.
 
 **Tests.** `test_rollback_that_a_lagging_node_can_prove_keeps_agreement`, `test_node_that_is_shown_a_forgotten_vote_waits_for_the_last_peer`,

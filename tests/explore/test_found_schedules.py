@@ -15,6 +15,7 @@ from gact.explore.findings import run_for_findings
         "probed_silent_source",
         "large_first_block_under_loss",
         "slow_backoff",
+        "late_rival_of_an_anchor",
         "late_uploads_in_simplex",
         "held_uploads_in_simplex",
         "slow_backoff_with_dead_leader",

@@ -128,3 +128,26 @@ def test_power_loss_of_all_nodes_between_the_two_writes_loses_no_disk(tmp_path, 
         rebuilt_counts.add(len(findings))
         findings.clear()
     assert {0, 4} <= rebuilt_counts
+
+
+def test_nodes_that_meet_an_abandoned_history_stop_their_peers_and_stay_stopped(tmp_path):
+    """Nodes 0 to 3 return to images, and run without nodes 4 and 5, which have a longer log."""
+    restore = {"restart_disk": "old", "rollback_s": 57, "rollback_signing_record": True}
+    run = run_and_check(
+        tmp_path,
+        duration_s=110,
+        drain_timeout_s=1,
+        cluster={"node_count": 6, "snapshot_interval_block_count": 8},
+        faults=[
+            {"kind": "partition", "nodes": "2-3", "window_s": [3, 60.5]},
+            {"kind": "crash", "nodes": "0-3", "window_s": [60, 61], **restore},
+            {"kind": "crash", "nodes": "4-5", "window_s": [60, 75]},
+            {"kind": "crash", "nodes": "all", "window_s": [90, 91]},
+        ],
+    )
+    assert run.promises["agreement"].status == "fail"
+    for node in range(6):
+        events = (item for item, _ in read_records(tmp_path)[node] if isinstance(item, RecordedEvent))
+        assert [event.kind for event in events].count("stopped") == 1
+        entries = (entry for entry, _ in list_entries_since_restart(tmp_path, node))
+        assert not any(isinstance(entry, SentVote | SentProposal | SentTimeout) for entry in entries)

@@ -46,7 +46,7 @@ class LostDiskQuery(WireStruct, frozen=True, tag=36):
     nonce: bytes
 
 
-class LostDiskNotice(WireStruct, frozen=True, tag=37):
+class LostDiskNotice(WireStruct, frozen=True, omit_defaults=True, tag=37):
     nonce: bytes
     is_rolled_back: bool = False  # with its signing record, so its disk looks intact
 

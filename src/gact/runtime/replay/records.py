@@ -7,8 +7,8 @@ from gact.crypto.hashing import hash_fields
 from gact.replication.records import RecoveredState
 from gact.state.commands import Commands, Request
 
-FORMAT_VERSION = 4
-"""Earlier versions are read too. Version 3 has fewer messages and header fields, version 2 lacks a
+FORMAT_VERSION = 5
+"""Earlier versions are read too. Versions 3 and 4 have fewer messages and fields, version 2 lacks a
 hint's `call_age_ms`, and version 1 also `HintInput.error` and the signing record's fields."""
 MESSAGE_KEY_BYTES = 16
 FINGERPRINT_BYTES = 16
