@@ -10,7 +10,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from gact.errors import GactError, InputError
-from gact.runtime.launcher.inspection import NodeReport
+from gact.runtime.launcher.inspection import UNRESPONSIVE, NodeReport
 from gact.runtime.live.conflicts import CONFLICT_REMEDY, describe_conflict
 from gact.runtime.live.status import read_status
 from gact.spec.node_sets import format_node_set
@@ -83,9 +83,10 @@ def list_node_warnings(cluster: ClusterDirectory, reports: Sequence[NodeReport])
 
 def _read_conflicts(cluster: ClusterDirectory, reports: Sequence[NodeReport]) -> dict[int, str]:
     """A node's process outlives its conflict while it tells its peers."""
+    paths = {item.node: Path(item.data_directory) for item in reports if item.disk != UNRESPONSIVE}
     return {
         node: finding
-        for node, path in ((report.node, Path(report.data_directory)) for report in reports)
+        for node, path in paths.items()
         if (finding := read_stored_conflict(path, cluster.get_disk_identity(node)))
     }
 

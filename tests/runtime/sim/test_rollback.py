@@ -147,7 +147,11 @@ def test_nodes_that_meet_an_abandoned_history_stop_their_peers_and_stay_stopped(
     )
     assert run.promises["agreement"].status == "fail"
     for node in range(6):
-        events = (item for item, _ in read_records(tmp_path)[node] if isinstance(item, RecordedEvent))
+        events = (
+            item for item, _ in read_records(tmp_path)[node] if isinstance(item, RecordedEvent)
+        )
         assert [event.kind for event in events].count("stopped") == 1
         entries = (entry for entry, _ in list_entries_since_restart(tmp_path, node))
-        assert not any(isinstance(entry, SentVote | SentProposal | SentTimeout) for entry in entries)
+        assert not any(
+            isinstance(entry, SentVote | SentProposal | SentTimeout) for entry in entries
+        )
