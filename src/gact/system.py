@@ -84,8 +84,8 @@ class Stopwatch:
     Its owner must read it several times per `_MAX_STEP_S`.
     """
 
-    def __init__(self) -> None:
-        self._elapsed_s = 0.0
+    def __init__(self, elapsed_s: float = 0.0) -> None:
+        self._elapsed_s = elapsed_s
         self._last_read_s = time.monotonic()
 
     def read_elapsed_s(self) -> float:

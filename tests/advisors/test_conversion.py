@@ -14,3 +14,9 @@ def test_array_is_encoded_as_its_nested_lists(dtype, shape):
     array = np.random.default_rng(1).integers(-99, 99, shape[::-1]).astype(dtype).T
     (line,) = encode_hints({"peers": array}, 7)
     assert json.loads(line) == {"observed_round": 7, "peers": array.tolist()}
+
+
+@pytest.mark.parametrize("value", [1500, "0-3", 1.5, [1, 2]])
+def test_subclass_is_encoded_as_its_base_type(value):
+    subclass = type("Subclass", (type(value),), {})
+    assert encode_hints({"key": subclass(value)}, 7) == encode_hints({"key": value}, 7)

@@ -119,3 +119,10 @@ def test_old_protocol_is_exit_status_2_and_names_the_edit(tmp_path, source, setu
     with pytest.raises(InputError, match=r'{"ready": true}.*{"call_id"') as error:
         GuardGroup(tmp_path, setup_timeout_s=setup_timeout_s, **keys)
     assert error.value.exit_status == 2
+
+
+def test_stray_lines_do_not_extend_the_response_timeout(tmp_path):
+    """Each part of 1,024 lines comes within the timeout, but three parts exceed it."""
+    source = "import time\nread_call()\nwhile True: print('retrying\\n' * 1024); time.sleep(0.4)"
+    GuardGroup(tmp_path, response_timeout_s=1, **create_command(source)).run_and_close(10)
+    assert read_status(tmp_path)["state"] == "unresponsive"

@@ -314,6 +314,15 @@ def test_trial_omits_warm_up_calls(tmp_path, table):
     assert read_advisor(tmp_path / "run").latency.list_percentiles_ms() == [1, 1, 1]
 
 
+LOCKING_MODEL = """
+import fcntl, os, time, gact
+
+class Model(gact.Advisor):
+    def setup(self, context):
+        self.file = open(os.environ["SERVER_TOKEN"], "w")
+        fcntl.flock(self.file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        time.sleep(2)
+"""
 JOLTEON_MODEL = """
 import time, gact
 
@@ -343,6 +352,16 @@ def test_failure_in_one_experiment_does_not_reach_the_trial_of_another(tmp_path,
     jobs, failures = try_advisors(build_jobs(gact.load_campaign(tmp_path / "campaign.toml")), 1)
     advisors = [job.spec.advisor for job in jobs if job.spec.advisor.is_external]
     assert not failures and {advisor.latency.p50_ms for advisor in advisors} == {119}
+
+
+def test_trials_keep_to_the_run_limit(tmp_path, table, monkeypatch):
+    (tmp_path / "model.py").write_text(LOCKING_MODEL)
+    table["advisor"] |= {"sandbox": False, "latency": {"p50_ms": 1}, "max_concurrent_run_count": 1}
+    monkeypatch.setenv("SERVER_TOKEN", str(tmp_path / "lock"))
+    experiments = [{"sweep": {"cluster.node_count": [4, 7]}}]
+    campaign = {"runtime": "sim", "set": table, "experiments": experiments}
+    (tmp_path / "campaign.toml").write_text(tomli_w.dumps(campaign))
+    assert not try_advisors(build_jobs(gact.load_campaign(tmp_path / "campaign.toml")), 2)[1]
 
 
 def test_reported_time_counts_if_the_caller_saw_no_wait():

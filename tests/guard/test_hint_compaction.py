@@ -82,3 +82,11 @@ def test_field_is_shortened_only_beyond_its_limit(level, fields, expected):
     line = msgspec.json.encode(Hint(7, **fields)).ljust(TRACED_PREFIX_BYTES)
     assert compact_hint(spec, decode_hint(line)).raw == line
     assert compact_hint(spec, decode_hint(line + b" ")).hint == Hint(7, **expected)
+
+
+def test_compact_form_of_an_empty_node_set_is_valid():
+    network = {"regions": ["a", "b", "c", "d", "unused-region"], "round_trip_ms": [[2] * 5] * 5}
+    spec = build_experiment({"cluster": {"node_count": 4}, "network": network})
+    hint = {"observed_round": 1, "nodes": "region:unused-region", "peers": [0] * 500}
+    compact = compact_hint(spec, decode_hint(json.dumps(hint).encode()))
+    assert compact.hint.nodes == ()

@@ -44,9 +44,10 @@ def encode_answer(call_id: int, hints: object, round_number: int) -> bytes:
 def _encode_hint(hint: object) -> bytes:
     """A hint that JSON cannot hold, as with NaN, becomes a string, which the guard rejects."""
     try:
-        # msgspec writes NaN as null, which would stand for an omitted value.
-        if _encode_quickly is not None and b"null" not in (data := _encode_quickly(hint)):
-            return data
+        with suppress(TypeError):
+            # msgspec writes NaN as null, which would stand for an omitted value.
+            if _encode_quickly is not None and b"null" not in (data := _encode_quickly(hint)):
+                return data
         return _STRICT_ENCODER.encode(hint).encode()
     except (TypeError, ValueError):
         return json.dumps(ascii(hint)).encode()
@@ -59,10 +60,12 @@ def _convert_value(value: Any) -> Any:
 
 def _convert_array(value: Any) -> Any:
     """Encode a NumPy matrix of integers from its flat values, because a list per row is slow."""
+    if not hasattr(value, "tolist"):  # such as a subclass of `int`, which `json` encodes as one
+        raise TypeError(f"msgspec cannot encode {type(value)}")
     np = sys.modules.get("numpy")
     is_matrix = np and type(value) is np.ndarray and value.ndim == 2 and value.size
     if not (np and is_matrix and value.dtype.kind in "iu"):
-        return _convert_value(value)
+        return value.tolist()
     data = bytearray(msgspec.json.encode(value.ravel().tolist()))
     codes, width = np.frombuffer(data, np.uint8), value.shape[1]
     codes[(codes == ord(",")).nonzero()[0][width - 1 :: width]] = ord(";")

@@ -195,7 +195,7 @@ def summarize_latency(spec: ExperimentSpec, times_ms: list[float]) -> LatencySpe
 def apply_trial(spec: ExperimentSpec, runtime: Runtime, trial: AdvisorTrial) -> ExperimentSpec:
     """Set the keys that the user has left unset. The digest identifies an isolated advisor."""
     advisor = spec.advisor
-    if runtime == "sim" and advisor.is_repeatable is None:
+    if runtime == "sim" and advisor.is_repeatable is not False and trial.is_repeatable is not None:
         advisor = replace(advisor, is_repeatable=trial.is_repeatable)
     if trial.batch_size and advisor.max_batch_size is None:
         size = 1 if advisor.is_timed(runtime) else trial.batch_size
@@ -209,10 +209,10 @@ def apply_trial(spec: ExperimentSpec, runtime: Runtime, trial: AdvisorTrial) -> 
 
 
 def complete_advisor(spec: ExperimentSpec, runtime: Runtime) -> ExperimentSpec:
-    """Run a trial only if a key needs one."""
+    """Run a trial only if a key needs one. A stored test may have had other batches or code."""
     measures_latency = needs_latency(spec, runtime)
     advisor = spec.advisor
-    is_untested = runtime == "sim" and advisor.max_batch_size and advisor.is_repeatable is None
+    is_untested = runtime == "sim" and advisor.max_batch_size and advisor.is_repeatable is not False
     if measures_latency or is_untested or not (advisor.is_isolated or advisor.version):
         return apply_trial(spec, runtime, run_trial(spec, measures_latency))
     return spec

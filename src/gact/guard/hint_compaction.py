@@ -25,7 +25,7 @@ def compact_hint(spec: ExperimentSpec, received: ReceivedHint) -> ReceivedHint:
         hint = replace(hint, nodes=tuple(sorted(set(hint.nodes))))
     elif isinstance(hint.nodes, str) and len(hint.nodes) > _SHORT_NODE_SET_LENGTH:
         ranges = format_node_set(spec.resolve_nodes(hint.nodes))
-        hint = replace(hint, nodes=min(hint.nodes, ranges, key=len))
+        hint = replace(hint, nodes=min(hint.nodes, ranges, key=len) or ())  # "" is invalid
     if spec.guard.level != "off":
         for field in NODE_LIST_FIELDS:
             max_length = getattr(spec.guard, field.envelope_key)

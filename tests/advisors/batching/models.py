@@ -44,6 +44,17 @@ class GloballyRandom(Counter):
         return {"timeout_ms": random.randrange(2000, 3000)}
 
 
+class HangingInFifthCall(gact.BatchAdvisor):
+    """Its hints count the calls of its replica."""
+
+    call_count = 0
+
+    def advise_batch(self, observations, states):
+        self.call_count += 1
+        time.sleep(25 if self.call_count == 5 else 0)
+        return [{"timeout_ms": self.call_count}], states
+
+
 class Echo(gact.BatchAdvisor):
     def advise_batch(self, observations, states):
         for item in observations:

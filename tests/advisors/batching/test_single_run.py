@@ -18,11 +18,13 @@ from gact.advisors.status import AdvisorStartError
 from gact.core.parameters import encode_peer_delay
 from gact.errors import InputError
 from gact.evidence.manifest import read_manifest
+from gact.experiment.advisor_trials import complete_advisor
 from gact.runtime.sim.replay import replay_sim
 from gact.spec.loading import build_experiment
 from tests.advisors.builders import NODES, GuardGroup, create_spec, read_status, start_advisor_host
 from tests.advisors.hosting.test_branches import run_branch
 from tests.advisors.hosting.test_host import exchange_rounds, receive_flood
+from tests.runtime.launcher.processes import wait_until
 
 SOURCE = Path(__file__).with_name("models.py").read_text()
 
@@ -172,6 +174,59 @@ def test_standing_host_recovers_from_a_hung_replica(tmp_path):
         host.stop()
     assert frames[0].hint.observed_round > 2
     assert read_status(tmp_path)["state"] == "ok"
+
+
+def test_live_answer_after_the_timeout_is_late_and_leaves_the_state_unchanged(tmp_path):
+    source = f"{SOURCE}\nCounter.build_hint = lambda _, state, __: dict(timeout_ms=state['count'])"
+    options = {"bad_seed": 1, "defect": "time.sleep(delays_s.pop() if delays_s else 0)"}
+    source = source.replace('"os": os', '"delays_s": DELAYS_S') + "\nDELAYS_S = [3.2]"
+    keys = create_keys(tmp_path, source=source, seed=1, options=options)
+    host = start_advisor_host(create_spec(tmp_path, **keys), tmp_path)
+    try:
+        hints = [frame.hint for frame in asyncio.run(receive_flood(tmp_path, 4))[:4]]
+    finally:
+        host.stop()
+    assert [hint.timeout_ms for hint in hints] == [1, 2, 3, 3]
+    assert hints[2].call_age_ms > 800 and hints[2].observed_round < hints[3].observed_round
+
+
+def test_live_replica_that_hangs_after_its_warm_up_is_replaced_sooner(tmp_path):
+    host = start_advisor_host(
+        create_spec(tmp_path, **create_keys(tmp_path, "HangingInFifthCall")), tmp_path
+    )
+    try:
+        frames = asyncio.run(receive_flood(tmp_path, 5))
+    finally:
+        host.stop()
+    assert [frame.hint.timeout_ms for frame in frames[:5]] == [1, 2, 3, 4, 1]
+
+
+def test_live_host_reports_a_model_that_does_not_start_again(tmp_path):
+    source = f"{SOURCE}\nassert not os.path.exists({str(tmp_path / 'outage')!r})"
+    keys = create_keys(tmp_path / "model", source=source, sandbox=False)
+    host = start_advisor_host(create_spec(tmp_path / "model", **keys), tmp_path)
+
+    async def report_until_failed():
+        exchange = asyncio.create_task(exchange_rounds(tmp_path, 1))
+        await asyncio.to_thread(wait_until, lambda: read_status(tmp_path)["state"] == "crashed")
+        exchange.cancel()
+
+    try:
+        (tmp_path / "outage").touch()
+        (server,) = psutil.Process(host.pid).children()
+        server.kill()
+        asyncio.run(report_until_failed())
+    finally:
+        host.stop()
+    assert "AssertionError" in read_status(tmp_path)["message"]
+
+
+def test_stored_result_of_the_batch_test_is_tested_again(tmp_path):
+    advisor = create_keys(tmp_path, "PositionDependent", max_batch_size=4, is_repeatable=True)
+    advisor |= {"latency": {"p50_ms": 1}}
+    table = {"duration_s": 2, "load": {"rate_per_s": 20}, "advisor": advisor}
+    spec = complete_advisor(build_experiment(table, "test", tmp_path), "sim")
+    assert spec.advisor.is_repeatable is False
 
 
 def test_forks_of_an_episode_call_the_model_and_leave_the_run_unchanged(tmp_path):

@@ -40,3 +40,11 @@ def test_replicas_take_the_visible_gpus_in_turn(monkeypatch):
     assert [gpus.select_gpus(2, index) for index in range(2)] == ["4,5", "6,7"]
     with pytest.raises(InputError, match=r"advisor\.gpu_count = 5, but .* has 4"):
         gpus.select_gpus(5, 0)
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"), [("-1", []), ("2,-1,3", ["2"]), ("GPU-8f, MIG-a1", ["GPU-8f", "MIG-a1"])]
+)
+def test_invalid_entry_hides_the_remaining_gpus(monkeypatch, text, expected):
+    monkeypatch.setenv(gpus.VISIBLE_GPUS_VARIABLE, text)
+    assert gpus.list_gpu_ids() == expected

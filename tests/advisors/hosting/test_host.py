@@ -319,6 +319,25 @@ def test_paused_advisor_answers_after_its_window(tmp_path, start_host):
     assert read_status(tmp_path)["state"] == "ok"
 
 
+def test_scripted_hang_is_no_stopped_process(tmp_path, start_host):
+    """A stopped process would void the run."""
+
+    async def report_until_hung():
+        exchange = asyncio.create_task(exchange_rounds(tmp_path, 1))
+        await asyncio.to_thread(wait_until, lambda: read_status(tmp_path)["state"] != "ok")
+        exchange.cancel()
+
+    host = start_host(kind="neutral", phases=[{"behavior": "hang"}])
+    asyncio.run(report_until_hung())
+    process = psutil.Process(host.pid)
+    # The host writes its final status before it hangs.
+    wait_until(lambda: read_status(tmp_path)["call_count"] and process.status() != "running")
+    time.sleep(0.2)
+    assert process.status() != psutil.STATUS_STOPPED
+    host.stop()
+    assert read_status(tmp_path)["state"] == "unresponsive"
+
+
 def test_advisor_that_never_starts_is_an_error(start_host):
     with pytest.raises(AdvisorStartError, match="absent_model"):
         start_host(**create_command("import absent_model", is_ready=False))

@@ -22,7 +22,7 @@ from gact.advisors.hosting.command_session import CommandSession
 from gact.advisors.hosting.external import ExternalAdvisor
 from gact.advisors.hosting.latency import LatencyModel
 from gact.advisors.hosting.line_budget import LineBudget
-from gact.advisors.hosting.messages import RESPONSE_TIMEOUT_S, Output
+from gact.advisors.hosting.messages import LIVE_RESPONSE_TIMEOUT_S, RESPONSE_TIMEOUT_S, Output
 from gact.advisors.hosting.pinned import PinnedAdvisor
 from gact.advisors.observation import Observation
 from gact.advisors.status import StatusTracker
@@ -31,7 +31,6 @@ from gact.spec.advisor import AdvisorSpec
 from gact.system import Stopwatch, count_available_cores
 
 CallerMode = Literal["sim", "live", "standing"]
-_LIVE_TIMEOUT_S = 3.0
 _GRID_CELL_FACTOR = 2**0.25  # a trial's latency stands for times up to this multiple
 
 
@@ -66,6 +65,7 @@ class BlockingCaller:
         self._lines: deque[bytes] = deque()  # of the latest output, and not yet in an answer
         self._late_call_id: int | None = None  # of `_lines`
         self._is_waiting = False  # the advisor has not answered the latest call
+        self._waited_s = 0.0  # for that answer, in all of its parts
         self._has_answered = self._is_closed = False
         with ExitStack() as resources:
             pinned = PinnedAdvisor(spec, tracker.directory.parent, resources)
@@ -91,7 +91,7 @@ class BlockingCaller:
         if self._has_trial_latency and modelled_us <= 1e6 * deadline_s:
             # A call waits for at most one other, so two shorter ones meet the deadline.
             limit_s = min(deadline_s, max(deadline_s / 2, _GRID_CELL_FACTOR * modelled_us / 1e6))
-        start_s, self._is_waiting = time.monotonic(), True
+        start_s, self._is_waiting, self._waited_s = time.monotonic(), True, 0.0
         self.session.start_call(observation, limit_s)
         self._collect_lines(answer)
         duration_s = time.monotonic() - start_s
@@ -210,7 +210,9 @@ class BlockingCaller:
             self._tracker,
             self._mode == "sim",
         )
-        timeout_s = spec.response_timeout_s or (RESPONSE_TIMEOUT_S if is_sim else _LIVE_TIMEOUT_S)
+        timeout_s = spec.response_timeout_s or (
+            RESPONSE_TIMEOUT_S if is_sim else LIVE_RESPONSE_TIMEOUT_S
+        )
         core_count = 0 if is_sim else count_available_cores()
         if spec.max_batch_size is None:
             process = ExternalAdvisor(pinned, context, tracker, core_count)
@@ -220,7 +222,7 @@ class BlockingCaller:
         return BatchSession(pinned, context, tracker, core_count, timeout_s)
 
     def _collect_lines(self, answer: Answer) -> None:
-        stopwatch, budget = Stopwatch(), LineBudget(self._context)
+        stopwatch, budget = Stopwatch(self._waited_s), LineBudget(self._context)
         while (self._lines or self._is_waiting) and not budget.is_exhausted:
             if not self._lines:
                 lines, ends_call, self._late_call_id = self._read_output(stopwatch)
@@ -230,6 +232,7 @@ class BlockingCaller:
                 answer.late_call_ids[len(answer.lines)] = self._late_call_id
             answer.lines.append(self._lines.popleft())
             budget.charge_line(answer.lines[-1])
+        self._waited_s = stopwatch.read_elapsed_s()
         answer.is_partial = bool(self._lines or self._is_waiting)
 
     def _read_output(self, stopwatch: Stopwatch) -> Output:

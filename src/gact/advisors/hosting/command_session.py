@@ -131,8 +131,7 @@ class CommandSession:
         lines = messages.list_hint_lines(answer, round_number)
         if answer.call_id == self._call_id:
             return Output(lines, ends_call=True)
-        age_ms = max((self._calls[-1][1] - time_us) // 1000, self._deadline_ms + 1)
-        lines = [messages.set_claimed_age(line, age_ms) for line in lines]
+        lines = messages.mark_late_lines(lines, self._calls[-1][1] - time_us, self._deadline_ms)
         return Output(lines, late_call_id=answer.call_id)
 
     def measure_memory_bytes(self) -> int:

@@ -1,11 +1,14 @@
 """Selects the NVIDIA GPUs of an advisor's process."""
 
 import os
+import re
+from itertools import takewhile
 from pathlib import Path
 
 from gact.errors import InputError
 
 VISIBLE_GPUS_VARIABLE = "CUDA_VISIBLE_DEVICES"
+_GPU_ID = re.compile(r"\d+|(GPU|MIG)-.+")  # CUDA ignores an invalid entry, and all later ones
 _DEVICE_DIRECTORY = Path("/dev")
 _CONTROL_DEVICES = ("nvidiactl", "nvidia-uvm", "nvidia-uvm-tools")
 
@@ -13,7 +16,7 @@ _CONTROL_DEVICES = ("nvidiactl", "nvidia-uvm", "nvidia-uvm-tools")
 def list_gpu_ids() -> list[str]:
     """Return those that this process may use. Slurm restricts them through the variable."""
     if (text := os.environ.get(VISIBLE_GPUS_VARIABLE)) is not None:
-        return [item for item in text.split(",") if item]
+        return list(takewhile(_GPU_ID.fullmatch, map(str.strip, text.split(","))))
     return list(map(str, range(len(_list_gpu_devices()))))
 
 

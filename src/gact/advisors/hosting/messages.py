@@ -7,6 +7,7 @@ from msgspec import Raw, Struct
 
 MAX_LINE_BYTES = 16 << 20
 RESPONSE_TIMEOUT_S = 30.0
+LIVE_RESPONSE_TIMEOUT_S = 3.0
 PROTOCOL_EDIT = (
     'A command advisor must write the line {"ready": true} after its setup, and then answer each '
     'observation with one line, {"call_id": <its call_id>, "hints": [<hint>, ...]}, instead of a '
@@ -71,9 +72,10 @@ def list_hint_lines(answer: AnswerLine, round_number: int) -> list[bytes]:
     ]
 
 
-def set_claimed_age(line: bytes, age_ms: int) -> bytes:
-    """The last value of a repeated key counts. An object in `line` must have a member."""
-    return line[:-1] + b',"call_age_ms":%d}' % age_ms if line[:1] == b"{" else line
+def mark_late_lines(lines: list[bytes], age_us: int, deadline_ms: int) -> list[bytes]:
+    """The last value of a repeated key counts. An object in `lines` must have a member."""
+    suffix = b',"call_age_ms":%d}' % max(age_us // 1000, deadline_ms + 1)
+    return [line[:-1] + suffix if line[:1] == b"{" else line for line in lines]
 
 
 def _join_members(start: bytes, line: bytes) -> bytes:

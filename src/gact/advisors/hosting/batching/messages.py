@@ -33,6 +33,7 @@ class ModelInfo(NamedTuple):
 
 class Batch(NamedTuple):
     requests: list[Request]
+    node_count: int  # only calls of one cluster size share a batch
     padded_size: int | None = None  # None: the one call may share a batch with other runs' calls
     limit_s: float = inf  # of the own time, above which the batch is repeated; inf: it is not timed
 
@@ -42,6 +43,7 @@ class BatchResult(NamedTuple):
     cpu_s: float  # its requests' share of the replica's time, with the padding
     own_s: float  # of the whole batch, without the wait for a replica; see `CallTimer`
     is_always_slow: bool = False  # a repetition of the batch exceeded `limit_s` too
+    is_batch_dependent: bool = False  # a call to this model had another reply alone
 
 
 class Failure(NamedTuple):

@@ -1,17 +1,21 @@
 """The replicas of one model on one host, and the queue of calls that they batch."""
 
+import itertools
 import threading
 import time
 from collections import deque
 from concurrent.futures import Future
 from contextlib import ExitStack, suppress
+from math import inf
 from pathlib import Path
+from random import Random
 from typing import NamedTuple
 
 import psutil
 
 from gact.advisors.hosting.batching.messages import Batch, BatchResult, Failure, Model, ModelInfo
 from gact.advisors.hosting.batching.replica import Replica
+from gact.advisors.hosting.batching.worker import Reply, Request
 from gact.advisors.hosting.gpus import list_gpu_ids
 from gact.advisors.hosting.pinned import PinnedAdvisor
 from gact.advisors.status import AdvisorStartError
@@ -22,12 +26,18 @@ _CORES_PER_REPLICA = 2
 _MIN_GATHER_S = 0.02
 _ACTIVE_RUN_S = 1.0  # a run that has not called for so long after its answer is not awaited
 _CLOSE_TIMEOUT_S = 3.0
+_COMPARISON_INTERVAL = 32  # of the shared batches, of which a call is repeated alone
 
 
 class _Work(NamedTuple):
     batch: Batch
     future: Future[BatchResult | Failure]
     run: object
+
+    def can_share_batch(self, other: "_Work") -> bool:
+        first, second = self.batch, other.batch
+        is_padded = first.padded_size or second.padded_size
+        return not is_padded and first.node_count == second.node_count
 
 
 class ReplicaPool:
@@ -50,11 +60,13 @@ class ReplicaPool:
         self._condition = threading.Condition()
         self._gather_lock = threading.Lock()  # one replica at a time waits for its batch to fill
         self._queue: deque[_Work] = deque()
-        self._answer_times_s: dict[object, float] = {}  # of the runs that have no open call
+        # The node count and the latest answer's time of each run that has no open call
+        self._idle_runs: dict[object, tuple[int, float]] = {}
         self._threads: dict[Replica, threading.Thread] = {}
         self._idle_count = 0  # of the replicas that are starting or have no batch
         self._gather_s = _MIN_GATHER_S
-        self._is_closed = False
+        self._shared_batch_counter = itertools.count(1)
+        self._is_closed = self._is_batch_dependent = False
         with self._condition:
             for _ in range(self._max_count if spec.replica_count else 1):
                 self._add_replica()
@@ -64,7 +76,7 @@ class ReplicaPool:
         with self._condition:
             # Only calls share a batch, so all other requests precede them.
             (self._queue.append if batch.padded_size is None else self._queue.appendleft)(work)
-            self._answer_times_s.pop(run, None)
+            self._idle_runs.pop(run, None)
             if self._needs_replica():
                 self._add_replica()
             self._condition.notify()
@@ -72,7 +84,7 @@ class ReplicaPool:
 
     def remove_run(self, run: object) -> None:
         with self._condition:
-            self._answer_times_s.pop(run, None)
+            self._idle_runs.pop(run, None)
             self._queue = deque(work for work in self._queue if work.run is not run)
             self._condition.notify()
 
@@ -138,18 +150,25 @@ class ReplicaPool:
                     self._condition.wait(end_s - now_s)
                 if self._queue and not self._is_closed:
                     self._idle_count -= 1
-                    count = min(len(self._queue), self._batch_size)
-                    count = count if self._queue[0].batch.padded_size is None else 1
-                    return [self._queue.popleft() for _ in range(count)]
+                    works = self._select_works()
+                    for work in works:
+                        self._queue.remove(work)
+                    return works
             return []
+
+    def _select_works(self) -> list[_Work]:
+        """Return the queue's first work, and those that can share its batch."""
+        first, *others = self._queue
+        return [first, *filter(first.can_share_batch, others)][: self._batch_size]
 
     def _should_gather(self) -> bool:
         """A padded batch costs as much as a full one, so it waits for the runs that are active."""
-        queue, start_s = self._queue, time.monotonic() - _ACTIVE_RUN_S
-        return (
-            0 < len(queue) < self._batch_size
-            and queue[0].batch.padded_size is None
-            and any(time_s > start_s for time_s in self._answer_times_s.values())
+        if not self._queue or (batch := self._queue[0].batch).padded_size:
+            return False
+        start_s = time.monotonic() - _ACTIVE_RUN_S
+        return len(self._select_works()) < self._batch_size and any(
+            node_count == batch.node_count and time_s > start_s
+            for node_count, time_s in self._idle_runs.values()
         )
 
     def _answer_works(self, replica: Replica, works: list[_Work]) -> None:
@@ -162,6 +181,8 @@ class ReplicaPool:
             result = replica.compute_batch(requests, padded_size, limit_s)
             if self._is_closed or isinstance(result, BatchResult):
                 break
+            if result.state == "unresponsive" and self.model.shared_core_count:
+                break  # a live run has a newer call by now
         if isinstance(result, Failure):
             if len(works) == 1 or self._is_closed:
                 works[0].future.set_result(result)
@@ -171,8 +192,24 @@ class ReplicaPool:
             return
         with self._condition:
             self._gather_s = min(max(_MIN_GATHER_S, time.monotonic() - start_s), _ACTIVE_RUN_S)
-            self._answer_times_s |= dict.fromkeys((work.run for work in works), time.monotonic())
+            idle_run = works[0].batch.node_count, time.monotonic()
+            self._idle_runs |= dict.fromkeys((work.run for work in works), idle_run)
+        if len(works) > 1:
+            self._compare_lone_reply(replica, requests, result.replies)
+        result = result._replace(is_batch_dependent=self._is_batch_dependent)
         size, cpu_s = len(requests) // len(works), result.cpu_s / len(works)
         for index, work in enumerate(works):
             replies = result.replies[index * size : (index + 1) * size]
             work.future.set_result(result._replace(replies=replies, cpu_s=cpu_s))
+
+    def _compare_lone_reply(
+        self, replica: Replica, requests: list[Request], replies: list[Reply]
+    ) -> None:
+        """A trial has the calls of one run, so it misses a dependence on other runs' inputs."""
+        count = next(self._shared_batch_counter)
+        is_due = count % _COMPARISON_INTERVAL == 0 or count.bit_count() == 1
+        if is_due and not self._is_batch_dependent:
+            index = Random(count).randrange(len(requests))
+            result = replica.compute_batch([requests[index]], self._batch_size, inf)
+            if isinstance(result, BatchResult) and result.replies != [replies[index]]:
+                self._is_batch_dependent = True

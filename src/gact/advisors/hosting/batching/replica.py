@@ -13,13 +13,19 @@ from gact.advisors.hosting.batching.messages import BatchResult, Failure, Model,
 from gact.advisors.hosting.batching.worker import ADVISE, Request
 from gact.advisors.hosting.call_timer import WARM_UP_CALL_COUNT
 from gact.advisors.hosting.external import ExternalAdvisor
-from gact.advisors.hosting.messages import MAX_LINE_BYTES, RESPONSE_TIMEOUT_S, describe_timeout
+from gact.advisors.hosting.messages import (
+    LIVE_RESPONSE_TIMEOUT_S,
+    MAX_LINE_BYTES,
+    RESPONSE_TIMEOUT_S,
+    describe_timeout,
+)
 from gact.advisors.hosting.pinned import PinnedAdvisor
 from gact.advisors.status import StatusTracker
 from gact.errors import GactError, InputError
 from gact.system import Stopwatch
 
 _LOG_TAIL_BYTES = 1 << 13
+_LIVE_TIMEOUT_FACTOR = 2  # after the run's own timeout, an answer is still traced as late
 
 
 class _Header(msgspec.Struct):
@@ -30,7 +36,7 @@ class _Header(msgspec.Struct):
 class Replica:
     def __init__(self, model: Model, pinned: PinnedAdvisor, index: int, log_path: Path) -> None:
         self._model, self._pinned, self._index, self._log_path = model, pinned, index, log_path
-        self._timeout_s = model.spec.response_timeout_s or RESPONSE_TIMEOUT_S
+        self._timeout_s = RESPONSE_TIMEOUT_S  # of the latest batch
         self._tracker = StatusTracker(model.spec.kind, Path(mkdtemp()))
         self._process: ExternalAdvisor | None = None
         self._batch_counts = Counter[int]()  # of this process's batches of calls, by their size
@@ -90,7 +96,7 @@ class Replica:
     ) -> BatchResult | None:
         """Repeat a slow batch. The first ones of each size warm the model up, and do not count."""
         while True:
-            is_warm = self._batch_counts[padded_size] >= WARM_UP_CALL_COUNT
+            is_warm = self._is_warm(padded_size)
             result = self._exchange_messages(requests, padded_size, limit_s)
             if result is None or result.own_s <= limit_s:
                 return result
@@ -98,12 +104,25 @@ class Replica:
                 repeated = self._exchange_messages(requests, padded_size, limit_s)
                 return repeated and result._replace(is_always_slow=repeated.own_s > limit_s)
 
+    def _is_warm(self, padded_size: int) -> bool:
+        return self._batch_counts[padded_size] >= WARM_UP_CALL_COUNT
+
+    def _select_timeout_s(self, is_warm: bool) -> float:
+        """A live replica is replaced sooner, unless it may still be compiling the model."""
+        is_live = bool(self._model.shared_core_count)
+        if timeout_s := self._model.spec.response_timeout_s:
+            return _LIVE_TIMEOUT_FACTOR * timeout_s if is_live else timeout_s
+        live_timeout_s = _LIVE_TIMEOUT_FACTOR * LIVE_RESPONSE_TIMEOUT_S
+        return live_timeout_s if is_live and is_warm else RESPONSE_TIMEOUT_S
+
     def _exchange_messages(
         self, requests: list[Request], padded_size: int, limit_s: float
     ) -> BatchResult | None:
         process, stopwatch = self._process, Stopwatch()
         assert process is not None
-        self._batch_counts[padded_size] += requests[0][0] == ADVISE
+        is_call = requests[0][0] == ADVISE
+        self._timeout_s = self._select_timeout_s(is_call and self._is_warm(padded_size))
+        self._batch_counts[padded_size] += is_call
         process.timer.start_call(limit_s)
         process.send_message(pickle.dumps((padded_size, requests), 5))
         if (line := process.read_line(stopwatch, self._timeout_s)) is None:

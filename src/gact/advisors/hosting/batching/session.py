@@ -7,7 +7,7 @@ from contextlib import ExitStack, contextmanager
 from math import inf
 from multiprocessing import AuthenticationError
 from multiprocessing.connection import Connection
-from typing import Any
+from typing import Any, NamedTuple
 
 import psutil
 from msgspec.structs import replace
@@ -33,6 +33,12 @@ from gact.system import Stopwatch
 
 _CONNECTION_ATTEMPT_COUNT = 3
 _POLL_INTERVAL_MS = 50
+
+
+class _Call(NamedTuple):
+    id: int
+    round: int
+    time_us: int
 
 
 class BatchSession:
@@ -61,7 +67,8 @@ class BatchSession:
         self._own_server = ModelServer(tracker.directory, is_shared=False)
         self._connection: Connection | None = None
         self._info = ModelInfo(None, (), 0)
-        self._call_id, self._round = -1, 0
+        self._call = _Call(-1, 0, 0)
+        self._unanswered_call: _Call | None = None  # the server still has it, after a timeout
         self._limit_s = inf  # of the latest call
         self._result = BatchResult([], 0, 0)  # of the latest batch
         self._request: Request = (CREATE, encode_context(context), b"")
@@ -76,22 +83,31 @@ class BatchSession:
         status.is_sandboxed, status.is_repeatable = spec.sandbox, spec.is_repeatable
 
     def start_call(self, observation: Observation, limit_s: float) -> None:
-        self._call_id, self._round = self._call_id + 1, observation.round
-        self._limit_s = limit_s if self._call_id >= WARM_UP_CALL_COUNT else inf
-        self._request = ADVISE, encode_arrays(observation, self._call_id), self._state
+        self._call = call = _Call(self._call.id + 1, observation.round, observation.time_us)
+        self._limit_s = limit_s if call.id >= WARM_UP_CALL_COUNT else inf
+        self._request = ADVISE, encode_arrays(observation, call.id), self._state
         if self.samples is not None:
             self.samples.append(self._request)
 
     def read_output(self, stopwatch: Stopwatch) -> Output | None:
-        """A call that times out leaves the state unchanged."""
-        if not (replies := self.compute_batch([self._request], None, self._timeout_s)):
+        """A call that times out leaves the state unchanged, and its hints are late."""
+        if late_call := self._unanswered_call:
+            replies = self._accept_result(self._exchange_messages(None, stopwatch, self._timeout_s))
+            if self._unanswered_call or not self.is_running:
+                return None
+            lines = [line for data, _ in replies for line in _list_lines(data, late_call.round)]
+            age_us, policy = self._call.time_us - late_call.time_us, self._model.context.policy
+            lines = messages.mark_late_lines(lines, age_us, policy.advice_deadline_ms)
+            return Output(lines, late_call_id=late_call.id)
+        batch = self._build_batch([self._request], None)
+        if not (
+            replies := self._accept_result(
+                self._exchange_messages(batch, stopwatch, self._timeout_s)
+            )
+        ):
             return None
         line, self._state = replies[0]
-        if (answer := messages.decode_answer(line)) is None:
-            return Output([messages.mark_stray_line(line.replace(b"\n", b" "))], ends_call=True)
-        lines = messages.list_hint_lines(answer, self._round)
-        # Only the host's own records may contain a newline.
-        return Output([line.replace(b"\n", b" ") for line in lines], ends_call=True)
+        return Output(_list_lines(line, self._call.round), ends_call=True)
 
     def measure_own_time_s(self) -> float:
         """Return the own time of the latest call's batch. See `CallTimer`."""
@@ -113,31 +129,16 @@ class BatchSession:
 
     def save_state(self) -> tuple[int, bytes]:
         """The state is opaque: only a replica decodes it."""
-        return self._call_id, self._state
+        return self._call.id, self._state
 
     def restore_state(self, saved: tuple[int, bytes]) -> None:
-        self._call_id, self._state = saved
+        call_id, self._state = saved
+        self._call = self._call._replace(id=call_id)
 
-    def compute_batch(
-        self, requests: list[Request], padded_size: int | None, timeout_s: float = inf
-    ) -> list[Reply]:
+    def compute_batch(self, requests: list[Request], padded_size: int) -> list[Reply]:
         """Report a failure, and then return no reply."""
-        limit_s = self._limit_s if requests[0][0] == ADVISE else inf
-        result = self._exchange_messages(Batch(requests, padded_size, limit_s), timeout_s)
-        if isinstance(result, BatchResult):
-            self._tracker.status.replica_cpu_s += result.cpu_s
-            self._result = result
-            return result.replies
-        self._disconnect()
-        if result is not None:
-            if self._shared_address is not None:  # its own server writes to this file
-                with (self._tracker.directory / STDERR_FILE).open("ab") as file:
-                    file.write(result.log)
-            self._tracker.report_failure(result.state, result.message)
-            self.is_running &= result.state == "unresponsive"
-        elif self.is_running:
-            self._tracker.report_failure("unresponsive", messages.describe_timeout(timeout_s))
-        return []
+        batch = self._build_batch(requests, padded_size)
+        return self._accept_result(self._exchange_messages(batch, Stopwatch(), inf))
 
     def measure_memory_bytes(self) -> int:
         return self._info.memory_bytes
@@ -171,35 +172,70 @@ class BatchSession:
 
         yield enter_branch
 
-    def _exchange_messages(self, batch: Batch, timeout_s: float) -> BatchResult | Failure | None:
-        """Return None after the timeout or an interruption. A lost call is repeated."""
-        stopwatch = Stopwatch()
+    def _build_batch(self, requests: list[Request], padded_size: int | None) -> Batch:
+        limit_s = self._limit_s if requests[0][0] == ADVISE else inf
+        return Batch(requests, self._model.context.node_count, padded_size, limit_s)
+
+    def _accept_result(self, result: BatchResult | Failure | None) -> list[Reply]:
+        status = self._tracker.status
+        if isinstance(result, BatchResult):
+            status.replica_cpu_s += result.cpu_s
+            if result.is_batch_dependent:
+                status.is_repeatable = False
+            self._result = result
+            return result.replies
+        if result is not None:
+            self._disconnect()
+            if self._shared_address is not None:  # its own server writes to this file
+                with (self._tracker.directory / STDERR_FILE).open("ab") as file:
+                    file.write(result.log)
+            self._tracker.report_failure(result.state, result.message)
+            self.is_running &= result.state == "unresponsive"
+        elif self.is_running:
+            self._tracker.report_failure("unresponsive", messages.describe_timeout(self._timeout_s))
+        return []
+
+    def _exchange_messages(
+        self, batch: Batch | None, stopwatch: Stopwatch, timeout_s: float
+    ) -> BatchResult | Failure | None:
+        """Return None after the timeout or an interruption. A lost call is repeated.
+
+        Without `batch`, wait for the result of the unanswered call.
+        """
         for _ in range(_CONNECTION_ATTEMPT_COUNT):
             try:
                 if self._connection is None:
                     address = self._shared_address or self._own_server.acquire_address()
                     self._connection = connect_to_server(address)
-                    info = self._send_message(self._connection, self._model, stopwatch, timeout_s)
+                    self._connection.send(self._model)
+                    info = self._receive_message(self._connection, stopwatch, timeout_s)
                     if isinstance(info, Exception):
                         raise info
                     if info is None:
+                        self._disconnect()
                         return None
                     self._info = info
-                result: BatchResult | Failure | None = self._send_message(
-                    self._connection, batch, stopwatch, timeout_s
+                if batch is not None:
+                    self._connection.send(batch)
+                    self._unanswered_call = self._call
+                result: BatchResult | Failure | None = self._receive_message(
+                    self._connection, stopwatch, timeout_s
                 )
+                if result is not None:
+                    self._unanswered_call = None
                 return result
             except (OSError, EOFError, AuthenticationError) as error:
                 cause = repr(error)
                 self._disconnect()
                 self._own_server.close()
                 self._shared_address = None
+                if batch is None:
+                    return BatchResult([], 0, 0)
         return Failure("crashed", f"{MODEL_SERVER_NAME} failed: {cause}")
 
-    def _send_message(
-        self, connection: Connection, message: object, stopwatch: Stopwatch, timeout_s: float
+    def _receive_message(
+        self, connection: Connection, stopwatch: Stopwatch, timeout_s: float
     ) -> Any:
-        connection.send(message)
         poller, silence = select.poll(), Stopwatch()
         poller.register(connection, select.POLLIN)
         while self.is_running and stopwatch.read_elapsed_s() <= timeout_s:
@@ -213,5 +249,15 @@ class BatchSession:
 
     def _disconnect(self) -> None:
         connection, self._connection = self._connection, None
+        self._unanswered_call = None
         if connection is not None:
             connection.close()
+
+
+def _list_lines(answer_line: bytes, round_number: int) -> list[bytes]:
+    answer = messages.decode_answer(answer_line)
+    if answer is None:
+        lines = [messages.mark_stray_line(answer_line)]
+    else:
+        lines = messages.list_hint_lines(answer, round_number)
+    return [line.replace(b"\n", b" ") for line in lines]  # only the host's records may have one

@@ -1,6 +1,7 @@
 """Calls the advisor in real time, inside the advisor host process."""
 
 import asyncio
+import traceback
 from collections.abc import Awaitable, Callable
 
 from msgspec.structs import replace
@@ -12,6 +13,7 @@ from gact.advisors.context import AdvisorContext
 from gact.advisors.hosting.line_budget import get_throttle_interval_us
 from gact.advisors.hosting.live.router import HintRouter
 from gact.advisors.observation import Observation
+from gact.evidence.advisor_status import HOST_NAME
 from gact.guard.records import Decision
 
 
@@ -53,6 +55,13 @@ class LiveCaller:
         if waiting := self._queue.take_call(self._task is not None or self._has_ended()):
             self._router.record_call(waiting[1])
             self._task = asyncio.create_task(self._serve_call(*waiting))
+            self._task.add_done_callback(self._report_exception)
+
+    def _report_exception(self, task: asyncio.Task[None]) -> None:
+        """Nothing awaits the task, and no call follows one that has raised."""
+        if not task.cancelled() and (error := task.exception()):
+            traceback.print_exception(error)
+            self._router.tracker.report_failure("crashed", f"{HOST_NAME} failed in a call: {error}")
 
     async def _serve_call(self, call: Call, observation: Observation) -> None:
         answer = await self._route_part(call, observation)

@@ -135,8 +135,12 @@ def _create_caller(
         except ScriptedFailure as failure:
             tracker.report_failure(failure.state, str(failure))
             resources.close()
-            os.kill(os.getpid(), signal.SIGKILL if failure.state == "crashed" else signal.SIGSTOP)
-            raise asyncio.CancelledError from None
+            if failure.state == "crashed":
+                os.kill(os.getpid(), signal.SIGKILL)
+            # It blocks, because a stopped process counts as a disturbance that voids the run.
+            signal.signal(signal.SIGTERM, signal.SIG_DFL)
+            while True:
+                signal.pause()
 
     return LiveCaller(router, context, compute_answer, has_ended=lambda: False)
 
