@@ -2,12 +2,15 @@ import numpy as np
 import pytest
 
 from gact.experiment.runner import run_experiment
+from gact.faults.episodes import list_episodes
+from gact.spec.loading import build_experiment
 from gact.verdict.bounds import (
     compute_upper_bound,
     describe_bounds,
     find_weakest_bound,
     pool_bounds,
 )
+from gact.verdict.screening import count_stratum_trials
 from tests.verdict.test_intermittent_harms import build_spec
 
 
@@ -37,3 +40,29 @@ def test_required_bound_adds_forks_and_seeds_add_up(tmp_path):
     assert describe_bounds(verdict.bounds).startswith("0 of 1 trials of the whole run had")
     pooled = find_weakest_bound(pool_bounds(verdict.bounds * 4))
     assert pooled.trial_count == 64 and pooled.upper_bound < 0.05
+
+
+def build_first_episode(*node_sets, interval_s=0.0):
+    faults = [
+        {"nodes": nodes, "window_s": [20 + index * interval_s, 1000]}
+        for index, nodes in enumerate(node_sets)
+    ]
+    table = {"duration_s": 60, "cluster": {"node_count": 61}, "faults": faults}
+    return list_episodes(build_experiment(table))[0]
+
+
+@pytest.mark.parametrize("interval_s", [0, 0.01])
+def test_stratum_probability_covers_all_faults_of_an_episode(interval_s):
+    joint, separate = (
+        build_first_episode("3-8"),
+        build_first_episode(*"345678", interval_s=interval_s),
+    )
+    assert joint.faulty_leader_probability == pytest.approx(1 - (55 / 61) ** 6)
+    assert (
+        0 <= round(separate.faulty_leader_probability - joint.faulty_leader_probability, 6) < 0.04
+    )
+
+
+def test_forks_of_an_unlikely_leader_do_not_tighten_the_bound_of_a_likely_one():
+    assert count_stratum_trials(build_first_episode("3", "4"), range(4)) == 4
+    assert count_stratum_trials(build_first_episode("3", "4", "5", "10-15"), range(4)) == 1

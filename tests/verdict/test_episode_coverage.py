@@ -11,7 +11,7 @@ from gact.spec.experiment import build_control_spec
 from gact.spec.loading import build_experiment
 from gact.spec.simulator import ForksSpec
 from gact.verdict.comparison import Comparison
-from gact.verdict.locations import are_forks_independent
+from gact.verdict.inheritance import are_forks_independent
 from gact.verdict.summary import compute_summary
 from tests.trace.builders import simulate_experiment
 

@@ -79,7 +79,8 @@ def test_later_trials_run_the_copy_of_the_advisor_that_the_first_run_used(tmp_pa
     spec = load_experiment(path, overrides if has_forks else overrides | {"simulator.forks": []})
     verdict = run_experiment(spec, tmp_path / "output", "sim", report_progress=edit_model)
     gap = next(x for x in verdict.differences if x.metric == "max_commit_gap_ms" and x.episode_s)
-    later_forks = list_trial_directories(tmp_path / "output" / "advised")
+    directories = list_trial_directories(tmp_path / "output" / "advised")
+    later_forks = [item for item in directories if not item.name.endswith("-withdrawn")]
     assert (bool(later_forks), verdict.replicate_count > 0) == (has_forks, not has_forks)
     assert verdict.liveness == "harmed" and len(gap.pairs) >= max(len(later_forks), 1)
     assert min(x.advised for x in gap.pairs) > 6000  # 2,000 with the edited model

@@ -90,8 +90,7 @@ class ClusterConfig(Struct, frozen=True, dict=True, kw_only=True):
 
     @cached_property
     def quorum(self) -> int:
-        """The smallest size at which two sets of nodes share at least f + 1 nodes."""
-        return (self.node_count + self.f) // 2 + 1
+        return compute_quorum(self.node_count, self.f)
 
     @cached_property
     def blocking_count(self) -> int:
@@ -145,3 +144,8 @@ class ClusterConfig(Struct, frozen=True, dict=True, kw_only=True):
         and lengths that are smaller than the block.
         """
         return self.max_block_bytes + max(self.max_block_bytes, MAX_RESULT_BYTES) + (1 << 20)
+
+
+def compute_quorum(node_count: int, f: int) -> int:
+    """Return the smallest size at which two sets of nodes share at least f + 1 nodes."""
+    return (node_count + f) // 2 + 1

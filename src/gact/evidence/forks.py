@@ -14,7 +14,7 @@ from gact.evidence.layout import (
     TRIALS_DIRECTORY,
 )
 from gact.evidence.manifest import Manifest, read_manifest
-from gact.spec.simulator import ForksSpec
+from gact.spec.simulator import WITHDRAWN_DRAW, ForksSpec
 from gact.units import convert_to_us
 
 _NAME_PATTERN = "[0-9]*s-*"
@@ -31,7 +31,8 @@ class ForkId(Struct, frozen=True, order=True):
     start_s: int  # of its episode
     has_faulty_leader: bool
     draw_index: int
-    # 0: it continues its run's advisor. Otherwise it has a new one, with that replicate's seed.
+    # 0: it continues its run's advisor. WITHDRAWN_DRAW: it gets no further hint. Otherwise it has
+    # a new advisor, with that replicate's seed.
     advisor_draw: int = 0
     is_undelayed: bool = False  # it meets the faults at their scheduled times, as its run does
     # The partner of an undelayed fork delays the faults this long, to meet them at its position.
@@ -42,6 +43,8 @@ class ForkId(Struct, frozen=True, order=True):
         kind = "faulty-leader-" * self.has_faulty_leader + "undelayed-" * self.is_undelayed
         name = f"{self.start_s}s-{kind}{self.draw_index}"
         name += f"-after-{self.alignment_ms}ms" if self.alignment_ms else ""
+        if self.advisor_draw == WITHDRAWN_DRAW:
+            return f"{name}-withdrawn"
         return f"{name}-advisor-{self.advisor_draw}" if self.advisor_draw else name
 
     def get_directory(self, run_directory: Path) -> Path:

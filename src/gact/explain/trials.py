@@ -23,7 +23,7 @@ from gact.explain.measures import measure_window
 from gact.explain.planning import TrialPlan
 from gact.explain.rejections import RecordedRejections
 from gact.runtime.sim.copying import GraphCopier
-from gact.runtime.sim.draws import delay_advisor
+from gact.runtime.sim.draws import AdvisorClock
 from gact.runtime.sim.experiment import SimRun
 from gact.spec.advisor import AdvisorSpec
 from gact.spec.experiment import ExperimentSpec, build_cluster_config
@@ -104,7 +104,8 @@ class TrialRunner:
             start.run.simulation.replace_leaders(record.first_view, record.leaders)
             start.run.simulation.delay_schedule(record.start_us, record.delay_us)
             if not is_recorded:
-                start = start._replace(compute_answer=delay_advisor(advisor, record))
+                clock = AdvisorClock(record.start_us, record.delay_us)
+                start = start._replace(compute_answer=clock.wrap_advisor(advisor))
         prefix = self._fork_checkpoint(start, None)
         self._advance_run(prefix.run, plan.fork_s)
         # By time. They have no hints after `plan.fork_s`.

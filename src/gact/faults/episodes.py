@@ -7,8 +7,8 @@ specification, so both arms have the same ones. journal/episodes.md has why.
 """
 
 from bisect import bisect, bisect_left
-from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable, Iterator
 from functools import cache
 from itertools import accumulate, chain, count
 from math import ceil, floor
@@ -17,6 +17,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from gact.core.views import RESERVED_VIEW_PERIOD
+from gact.faults.round_durations import estimate_round_duration_ms
 from gact.spec.experiment import ExperimentSpec, build_control_spec
 from gact.spec.faults import SIGNAL_KINDS, ByzantineSpec, FaultSpec
 from gact.spec.simulator import ForksSpec
@@ -79,6 +80,7 @@ class Episode(NamedTuple):
     # Each fork delays the schedule, so that it does not inherit its run's position in the views.
     can_delay: bool = False
     is_interior: bool = False  # only forks measure it, and they measure no recovery time
+    faulty_leader_probability: float = 0  # that an unconstrained order meets any of `exposures`
 
     @property
     def start_s(self) -> int:
@@ -93,16 +95,16 @@ class Episode(NamedTuple):
     def has_start(self) -> bool:
         return not all(item.is_end for item in self.transitions)
 
+    def get_exposure(self, draw_index: int) -> Exposure:
+        """Return that of a fork in the stratum. The draws cycle through them."""
+        return self.exposures[draw_index % len(self.exposures)]
+
     def has_start_before(self, time_s: float) -> bool:
         return any(not item.is_end and item.time_s < time_s for item in self.transitions)
 
     @property
     def ends_earlier_disturbance(self) -> bool:
         return any(x.is_end and x.window_s[0] <= self.fork_time_s for x in self.transitions)
-
-    @property
-    def faulty_leader_probability(self) -> float:
-        return max((item.probability for item in self.exposures), default=0)
 
 
 def list_episodes(spec: ExperimentSpec) -> list[Episode]:
@@ -167,9 +169,29 @@ def _schedule_forks(
 ) -> list[Episode]:
     ends_s = [item.time_s for item in transitions if item.is_end]
     return [
-        episode._replace(can_delay=_can_delay(spec, ends_s, episode))
+        episode._replace(
+            can_delay=_can_delay(spec, ends_s, episode),
+            faulty_leader_probability=_compute_union_probability(spec, episode.exposures),
+        )
         for episode in _add_probe_times(spec, transitions, episodes)
     ]
+
+
+def _compute_union_probability(spec: ExperimentSpec, exposures: Iterable[Exposure]) -> float:
+    """A view meets an exposure if it starts in its window, or less than one view before it."""
+    view_s, changes = get_view_duration_s(spec), []
+    for item in exposures:
+        changes += [(item.window_s[0] - view_s, 1, item.nodes), (item.window_s[1], -1, item.nodes)]
+    counts, exposed_count, previous_s, probability = Counter[int](), 0, 0.0, 1.0
+    for time_s, step, nodes in sorted(changes):
+        if exposed_count:
+            view_count = (time_s - previous_s) / view_s
+            probability *= (1 - exposed_count / spec.cluster.node_count) ** view_count
+        for node in nodes:
+            exposed_count += bool(counts[node] + step) - bool(counts[node])
+            counts[node] += step
+        previous_s = time_s
+    return 1 - probability
 
 
 def _can_delay(spec: ExperimentSpec, ends_s: list[float], episode: Episode) -> bool:
@@ -362,12 +384,12 @@ def compute_fork_duration_s(spec: ExperimentSpec, episode: Episode, has_faulty_l
 
 
 def get_view_duration_s(spec: ExperimentSpec) -> float:
-    """Return the shortest possible one."""
-    return spec.cluster.views.round_count * spec.cluster.min_round_interval_ms / 1000
+    """Return an estimate for a view without disturbances."""
+    return spec.cluster.views.round_count * estimate_round_duration_ms(spec) / 1000
 
 
 def get_cycle_duration_s(spec: ExperimentSpec) -> float:
-    """Return the shortest time from one reserved view to the next."""
+    """Return the estimated time from one reserved view to the next."""
     return RESERVED_VIEW_PERIOD * get_view_duration_s(spec)
 
 

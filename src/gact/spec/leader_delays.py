@@ -1,6 +1,6 @@
 """The delay that each node's location adds to a command while that node leads."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from statistics import fmean
 
 from gact.spec.network import NetworkSettings
@@ -16,14 +16,20 @@ def compute_leader_delays_us(
     """
     node_regions = network.list_node_regions(node_count)
     delays_us = {}
-    for region in set(node_regions):
-        round_trips_us = [
-            network.get_delay_us(region, other) + network.get_delay_us(other, region)
-            for other in range(len(network.regions))
-        ]
-        quorum_us = sorted(round_trips_us[other] for other in node_regions)[quorum - 1]
-        client_us = [round_trips_us[other] for other in client_weights]
+    for region, quorum_us in compute_quorum_round_trips_us(network, node_regions, quorum).items():
+        client_us = [network.get_round_trip_us(region, other) for other in client_weights]
         delays_us[region] = quorum_us + round(fmean(client_us, list(client_weights.values())))
     lowest_us = min(delays_us.values())
     excesses_us = tuple(delays_us[region] - lowest_us for region in node_regions)
     return excesses_us if any(excesses_us) else ()
+
+
+def compute_quorum_round_trips_us(
+    network: NetworkSettings, node_regions: Sequence[int], quorum: int
+) -> dict[int, int]:
+    """Return the round trip to the nearest `quorum` nodes, by each region index that has nodes."""
+    regions, results_us = set(node_regions), {}
+    for region in regions:
+        round_trips_us = {other: network.get_round_trip_us(region, other) for other in regions}
+        results_us[region] = sorted(round_trips_us[other] for other in node_regions)[quorum - 1]
+    return results_us

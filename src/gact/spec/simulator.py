@@ -4,6 +4,8 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
+WITHDRAWN_DRAW = -1  # the `advisor_draw` of a fork whose advisor gives no further hint
+
 
 class ForksSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """The forks of one episode, in one stratum of the leader orders."""
@@ -12,8 +14,8 @@ class ForksSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     has_faulty_leader: bool = False
     count: Annotated[int, Meta(ge=1, le=10_000)] = 1
     first_index: Annotated[int, Meta(ge=0)] = 0  # the draws before it are omitted
-    # 0: the run's own advisor. Otherwise a new one, with the seed that it has in that replicate.
-    advisor_draw: Annotated[int, Meta(ge=0, le=1_000_000)] = 0
+    # 0: the run's own advisor. Above 0: a new one, with the seed that it has in that replicate.
+    advisor_draw: Annotated[int, Meta(ge=WITHDRAWN_DRAW, le=1_000_000)] = 0
     is_undelayed: bool = False  # it meets the faults at their scheduled times, as its run does
 
 

@@ -11,7 +11,7 @@ from gact.checks.results import RECOVERY_METRICS
 from gact.evidence.forks import ForkId
 from gact.faults.fork_times import EpisodeIndex
 from gact.faults.spans import list_spans
-from gact.spec.simulator import ForksSpec
+from gact.spec.simulator import WITHDRAWN_DRAW, ForksSpec
 from gact.spec.verdict import VerdictSpec
 from gact.verdict.measurements import (
     StatisticKey,
@@ -38,9 +38,12 @@ class ForkGroup(NamedTuple):
     start_s: int
     has_faulty_leader: bool
     is_undelayed: bool = False
+    advisor_draw: int = 0  # or WITHDRAWN_DRAW
 
     def build_fork_id(self, draw_index: int) -> ForkId:
-        return ForkId(self.start_s, self.has_faulty_leader, draw_index, 0, self.is_undelayed)
+        return ForkId(
+            self.start_s, self.has_faulty_leader, draw_index, self.advisor_draw, self.is_undelayed
+        )
 
 
 def identify_group(pair_index: int, item: ForkId | ForksSpec) -> ForkGroup:
@@ -77,6 +80,8 @@ class Comparison:
     ) -> None:
         first = pairs[0][0]
         self.pairs, self.fork_counts, self.spec = pairs, fork_counts, first.manifest.spec
+        self._thresholds = thresholds
+        self._withdrawn: dict[ForkGroup, list[ComparedStatistic]] = {}
         self.metrics = build_metrics(thresholds, self.spec)
         self.episodes = EpisodeIndex(self.spec)
         self._span_windows_s = {span.window_s for span in list_spans(self.spec)}
@@ -123,6 +128,28 @@ class Comparison:
             controls = (self.pairs[index][1] for index in {x.pair_index for x in trials})
             values += [measure_chance_stall_ms(arm, item.window_s[0]) for arm in controls]
         return values
+
+    def tabulate_withdrawn_values(self, key: StatisticKey, group: ForkGroup) -> dict[int, float]:
+        """Return, by draw, the values that the forks `group` have if their advice is withdrawn."""
+        group = group._replace(advisor_draw=WITHDRAWN_DRAW)
+        if group not in self._withdrawn:
+            advised, control = self.pairs[group.pair_index]
+            fork_ids = set(map(group.build_fork_id, range(self.fork_counts.get(group, 0))))
+            samples = [
+                replace(sample, fork_id=replace(sample.fork_id, advisor_draw=0))
+                for sample in advised.samples
+                if sample.fork_id and sample.fork_id in fork_ids
+            ]
+            arms, recoveries = (
+                (replace(advised, samples=samples), control),
+                self.pairs[0][0].recoveries,
+            )
+            self._withdrawn[group] = list(iterate_statistics(*arms, self._thresholds, recoveries))
+        return {
+            item.draw_index: item.advised
+            for item in self._withdrawn[group]
+            if item.draw_index is not None and identify_statistic(item) == key
+        }
 
     def _select_forks(self, index: int) -> ArmSummary:
         advised = self.pairs[index][0]

@@ -103,7 +103,7 @@ class DifferenceTracker:
         if group and self._screening.can_fork:
             planner, is_span = self._planner, comparison.is_span(selection.item)
             iterate_plans = planner.iterate_span_plans if is_span else planner.iterate_episode_plans
-            plans = list(iterate_plans(plans[0], group))
+            plans = list(iterate_plans(plans[0], key, group))
         results = list(map(self._decide_plan, plans))
         result = min(results, key=lambda x: (x not in HARMFUL_RESULTS, x not in OPEN_RESULTS))
         plans = [plan for plan, item in zip(plans, results, strict=True) if item in OPEN_RESULTS]

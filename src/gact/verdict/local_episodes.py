@@ -16,6 +16,7 @@ from gact.faults.episodes import (
     list_minority_windows_s,
 )
 from gact.faults.fork_times import EpisodeIndex
+from gact.faults.round_durations import estimate_round_duration_ms
 from gact.spec.experiment import ExperimentSpec
 from gact.verdict.comparison import Comparison, ForkCounts, ForkGroup, Trial
 from gact.verdict.measurements import StatisticKey
@@ -77,7 +78,7 @@ class LossLocator:
         item, comparison = trial.item, self._comparison
         samples = comparison.pairs[trial.pair_index][0].samples
         delay_s = next((x.delay_s for x in samples if x.fork_id == item.fork_id), 0)
-        round_s = comparison.spec.cluster.min_round_interval_ms / 1000
+        round_s = estimate_round_duration_ms(comparison.spec) / 1000
         # `window_s` starts at a whole second.
         return item.window_s[0] + 0.5 - delay_s + _ONSET_ROUND_COUNTS[item.metric] * round_s
 

@@ -1,4 +1,4 @@
-"""What the time series of a pair show: where its runs differ, and what their forks inherit."""
+"""What the time series of a pair show: where its runs differ."""
 
 from collections.abc import Callable, Iterable, Iterator
 from typing import NamedTuple
@@ -7,7 +7,6 @@ import numpy as np
 
 from gact.arrays import FloatArray
 from gact.checks.checked_run import STALL_TIMEOUT_FRACTION
-from gact.faults.episodes import LEAD_IN_VIEW_COUNT, get_view_duration_s
 from gact.verdict.comparison import Comparison, Trial
 from gact.verdict.confirmation import is_value_ordinary
 from gact.verdict.measurements import StatisticKey
@@ -89,30 +88,6 @@ def _iterate_episode_losses(
                 and item.episode_s[0] < end_s
             ):
                 yield key, other
-
-
-def are_forks_independent(comparison: Comparison, pair_index: int, start_s: int) -> bool:
-    """Return whether the forks inherit no accident, such as a stall, a backlog or a lagging node.
-
-    Without a delay, they inherit each run's position in the views. Their first views always have
-    the run's own leaders, so they repeat its stalls there, unless a delayed start causes those.
-    """
-    pair, episode = comparison.pairs[pair_index], comparison.episodes[start_s]
-    view_s = get_view_duration_s(comparison.spec)
-    lead_s = LEAD_IN_VIEW_COUNT * view_s
-    # A start also delays the commands that are in flight.
-    starts_s = [x.time_s - lead_s for x in episode.transitions if not x.is_end]
-    end_s = min([episode.fork_time_s + episode.probe_view_count * view_s + lead_s, *starts_s])
-    usual_ms = min(arm.metrics.latency_p50_ms for arm in pair)
-    limit_us = 1000 * comparison.metrics["latency_p999_ms"].compute_threshold(usual_ms)
-    return episode.can_delay and not any(
-        duration_us > max(limit_us, 1_000_000 * (episode.fork_time_s - second - 1))
-        for arm in pair
-        for name in ("latency_p999_us", "commit_gap_us", "node_lag_us")
-        for second, duration_us in enumerate(
-            arm.series[name][: max(episode.fork_time_s, int(end_s))]
-        )
-    )
 
 
 def are_losses_ordinary(comparison: Comparison, pair_index: int) -> bool:

@@ -7,11 +7,18 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from gact.spec.simulator import WITHDRAWN_DRAW
 from gact.verdict import confirmation
 from gact.verdict.comparison import Comparison, ForkCounts, ForkGroup
 from gact.verdict.confirmation import MIN_FORK_COUNT, MIN_PAIR_COUNT, DifferenceTest
-from gact.verdict.locations import are_forks_independent
+from gact.verdict.inheritance import (
+    are_forks_independent,
+    does_delay_extend_streak,
+    find_loss_cause,
+)
+from gact.verdict.measurements import StatisticKey
 from gact.verdict.results import HARMFUL_RESULTS, PairValues
+from gact.verdict.tails import is_loss
 
 _FORKS_PER_PAIR = 16  # in the limit of a difference
 _STEADY_FORK_COUNT = 4  # of a later pair, if nearly all forks of the selection's pair lose
@@ -40,15 +47,19 @@ class Planner:
         self._max_pair_count = max_pair_count
         self._are_forks_independent = cache(partial(are_forks_independent, comparison))
 
-    def iterate_episode_plans(self, pairs: Plan, group: ForkGroup) -> Iterator[Plan]:
+    def iterate_episode_plans(
+        self, pairs: Plan, key: StatisticKey, group: ForkGroup
+    ) -> Iterator[Plan]:
         """`pairs` is the test by pairs, with all trials. `group` has the selection."""
+        comparison, metric = self._comparison, pairs.test.metric
+        episode = comparison.episodes[group.start_s]
+        if does_delay_extend_streak(comparison.pairs[group.pair_index][0], episode):
+            yield self._plan_undelayed_forks(pairs, key, group._replace(is_undelayed=True))
+            return
         selection, delayed = pairs.test.selection, group._replace(is_undelayed=False)
         values = [item for item in pairs.values if not item.is_undelayed or item == selection]
-        plan = self._plan_forks(pairs._replace(values=values), delayed)
-        comparison, metric = self._comparison, pairs.test.metric
-        if not (
-            comparison.spec.advisor.is_external and comparison.episodes[group.start_s].can_delay
-        ):
+        plan = self._plan_forks(pairs._replace(values=values), key, delayed)
+        if not (comparison.spec.advisor.is_external and episode.can_delay):
             yield plan
             return
         # A fork delays the faults, but not the clock or the rounds that an external advisor sees.
@@ -62,9 +73,11 @@ class Planner:
         if own_loss := next((x for x in losses if x.index == selection.index), None):
             test = pairs.test._replace(selection=own_loss)
             if not is_undelayed_loss_chance(pairs.values, test):
-                yield self._plan_forks(Plan(values, test), group)
+                yield self._plan_forks(Plan(values, test), key, group)
 
-    def iterate_span_plans(self, pairs: Plan, group: ForkGroup) -> Iterator[Plan]:
+    def iterate_span_plans(
+        self, pairs: Plan, key: StatisticKey, group: ForkGroup
+    ) -> Iterator[Plan]:
         """A span's fork is as long as a part of a run, so it is tested and limited as a pair is."""
         runs = pairs._replace(values=[item for item in pairs.values if item.draw_index is None])
         # Later runs that exist for another reason count too.
@@ -73,15 +86,28 @@ class Planner:
         count = self._comparison.fork_counts.get(group, 0)
         test = pairs.test._replace(selection=values[0], is_at_limit=count >= self._max_pair_count)
         is_independent = self._are_forks_independent(group.pair_index, group.start_s)
-        if not is_independent and confirmation.decide_difference(values, test) in HARMFUL_RESULTS:
-            yield runs
-            return
         next_count = min(count + MIN_PAIR_COUNT, self._max_pair_count)
-        yield Plan(values, test, {group: next_count}, False, is_independent)
+        plan = Plan(values, test, {group: next_count}, False, is_independent)
+        if confirmation.decide_difference(values, test) in HARMFUL_RESULTS:
+            own = [item for item in pairs.values if item.index == group.pair_index]
+            if not (is_independent and (attributed := self._attribute_loss(plan, key, group, own))):
+                yield runs
+                return
+            plan = attributed
+        yield plan
         if confirmation.decide_difference(runs.values, runs.test) in HARMFUL_RESULTS:
             yield runs  # they keep the advisor's seed, and forks do not
 
-    def _plan_forks(self, pairs: Plan, group: ForkGroup) -> Plan:
+    def _plan_undelayed_forks(self, pairs: Plan, key: StatisticKey, group: ForkGroup) -> Plan:
+        """No delayed fork is a trial, so one that has selected the difference is replaced."""
+        values, test = list(filter(_is_undelayed, pairs.values)), pairs.test
+        if test.selection not in values:
+            own = confirmation.list_own_trials(values, test)
+            selection = max(own, key=lambda x: is_loss(x, test.metric), default=test.selection)
+            values, test = values if own else [selection], test._replace(selection=selection)
+        return self._plan_forks(Plan(values, test), key, group)
+
+    def _plan_forks(self, pairs: Plan, key: StatisticKey, group: ForkGroup) -> Plan:
         """Add a look at the selection's pair. If its forks may share an accident, use pairs."""
         values, test = pairs.values, pairs.test
         own = confirmation.list_own_trials(values, test)
@@ -92,17 +118,40 @@ class Planner:
         is_independent = not group.is_undelayed and self._are_forks_independent(*group[:2])
         extremes = confirmation.list_extreme_trials(own, test.metric, test.chance_values)
         if not is_independent and (confirmation.do_forks_lose(values, test) or len(extremes) > 1):
-            loss_count = confirmation.count_signs(own, test.metric)[0]
-            is_steady = loss_count >= _STEADY_LOSS_FRACTION * count
-            count = _STEADY_FORK_COUNT if is_steady else MIN_FORK_COUNT
-            return pairs._replace(
-                fork_counts=dict.fromkeys(self._iterate_later_groups(group), count)
-            )
+            return self._plan_later_forks(pairs, group)
         screened_count = self._screened_counts.get(group, 0) * bool(self._max_pair_count)
         limit = max(_FORKS_PER_PAIR * self._max_pair_count, 2 * screened_count)
         test = test._replace(uses_forks=True, is_at_limit=count >= limit)
         next_count = min(self._count_next_look_forks(group), limit)
-        return Plan(values, test, {group: next_count}, False, is_independent)
+        plan = Plan(values, test, {group: next_count}, False, is_independent)
+        if not is_independent or confirmation.decide_difference(own, test) not in HARMFUL_RESULTS:
+            return plan
+        return self._attribute_loss(plan, key, group, own) or self._plan_later_forks(pairs, group)
+
+    def _plan_later_forks(self, pairs: Plan, group: ForkGroup) -> Plan:
+        own = confirmation.list_own_trials(pairs.values, pairs.test)
+        loss_count = confirmation.count_signs(own, pairs.test.metric)[0]
+        is_steady = loss_count >= _STEADY_LOSS_FRACTION * self._comparison.fork_counts.get(group, 0)
+        count = _STEADY_FORK_COUNT if is_steady else MIN_FORK_COUNT
+        return pairs._replace(fork_counts=dict.fromkeys(self._iterate_later_groups(group), count))
+
+    def _attribute_loss(
+        self, plan: Plan, key: StatisticKey, group: ForkGroup, forks: Sequence[PairValues]
+    ) -> Plan | None:
+        """Return `plan`, which is a harm, if withdrawing the advice from `forks` removes the loss.
+
+        Return None if they inherit the loss, and an open plan while that is unknown.
+        """
+        comparison, test = self._comparison, plan.test
+        withdrawn = group._replace(advisor_draw=WITHDRAWN_DRAW)
+        values = comparison.tabulate_withdrawn_values(key, group)
+        count = comparison.fork_counts.get(group, 0)
+        is_complete = comparison.fork_counts.get(withdrawn, 0) >= count
+        cause = find_loss_cause(forks, values, test.metric, is_complete and test.is_at_limit)
+        if cause != "unknown":
+            return plan if cause == "advice" else None
+        counts = plan.fork_counts if is_complete else {withdrawn: count}
+        return Plan([test.selection], test._replace(is_at_limit=False), counts, False, True)
 
     def _count_next_look_forks(self, group: ForkGroup) -> int:
         count = self._comparison.fork_counts.get(group, 0)

@@ -66,9 +66,9 @@ def build_fork_request(
 ) -> dict[int, tuple[ForksSpec, ...]]:
     """Return the forks by the index of their pair. An arm may already have some of them."""
     forks = defaultdict(list)
-    for (index, start_s, stratum, is_undelayed), count in totals.items():
+    for (index, start_s, stratum, is_undelayed, advisor_draw), count in totals.items():
         item = ForksSpec(start_s=start_s, has_faulty_leader=stratum, is_undelayed=is_undelayed)
-        forks[index].append(replace(item, count=count))
+        forks[index].append(replace(item, count=count, advisor_draw=advisor_draw))
     for index, fork_id in missing_forks:
         item = ForksSpec(
             start_s=fork_id.start_s,

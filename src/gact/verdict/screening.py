@@ -4,15 +4,22 @@ Their number follows from the specification. A bound from a number that depended
 results would not hold.
 """
 
-from collections import defaultdict
-from collections.abc import Iterator, Sequence
-from math import ceil, log
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator, Sequence
+from math import ceil, floor, log
 
 from msgspec.structs import replace
 
 from gact.evidence.forks import ForkId
-from gact.faults.episodes import get_view_duration_s, list_episodes, plan_forks, sample_episodes
+from gact.faults.episodes import (
+    Episode,
+    get_view_duration_s,
+    list_episodes,
+    plan_forks,
+    sample_episodes,
+)
 from gact.faults.fork_times import EpisodeIndex
+from gact.faults.round_durations import estimate_round_duration_ms
 from gact.spec.experiment import ExperimentSpec, Runtime
 from gact.spec.verdict import VerdictSpec
 from gact.verdict.advisor_draws import compare_advisor_draws
@@ -60,7 +67,7 @@ def _count_required_trials(spec: ExperimentSpec, thresholds: VerdictSpec) -> int
 
 def _has_slow_pattern(spec: ExperimentSpec) -> bool:
     """A pattern that is shorter than a view runs through within each fork's lead-in."""
-    round_ms = spec.cluster.min_round_interval_ms
+    round_ms = estimate_round_duration_ms(spec)
     return any(
         len(phase.pattern) * (phase.period_ms or round_ms * (phase.period_round_count or 0))
         > 1000 * get_view_duration_s(spec)
@@ -152,9 +159,12 @@ class Screening:
         losses = self._tabulate_losses(comparison)
         for episode in (None, *self.episodes):
             for stratum in (False, True):
-                if flags := losses[episode.start_s if episode else None, stratum].values():
-                    probability = episode.faulty_leader_probability if episode and stratum else 1
-                    counts = len(flags), sum(flags)
+                if flags := losses[episode.start_s if episode else None, stratum]:
+                    probability, count = 1.0, len(flags)
+                    if episode and stratum:
+                        probability = episode.faulty_leader_probability
+                        count = count_stratum_trials(episode, (x or 0 for _, x in flags))
+                    counts = count, min(count, sum(flags.values()))
                     yield HarmBound(
                         episode.window_s if episode else None,
                         stratum,
@@ -165,28 +175,42 @@ class Screening:
 
     def _tabulate_losses(
         self, comparison: Comparison
-    ) -> dict[tuple[int | None, bool], dict[tuple[int, ForkId | None], bool]]:
-        """Return, by episode start and stratum, whether each trial had any material loss."""
-        losses: dict[tuple[int | None, bool], dict[tuple[int, ForkId | None], bool]]
+    ) -> dict[tuple[int | None, bool], dict[tuple[int, int | None], bool]]:
+        """Return, by episode start and stratum, whether each trial had any material loss.
+
+        A trial is a pair's index and a draw's. An undelayed fork repeats a delayed one's draw.
+        """
+        losses: dict[tuple[int | None, bool], dict[tuple[int, int | None], bool]]
         losses = defaultdict(lambda: defaultdict(bool))
         whole_indexes = {x.pair_index for x in comparison.trials[_WHOLE_RUN_KEY]}
         for trials in comparison.trials.values():
             for index, item, is_loss in filter(self.has_trial, trials):
                 if item.episode_s or index in whole_indexes:
                     start_s = item.episode_s[0] if item.episode_s else None
-                    losses[start_s, item.has_faulty_leader][index, item.fork_id] |= is_loss
+                    losses[start_s, item.has_faulty_leader][index, item.draw_index] |= is_loss
         return losses
 
 
+def count_stratum_trials(episode: Episode, draw_indexes: Iterable[int]) -> int:
+    """Return the most trials in which each exposure has at least its share by probability.
+
+    The draws cover the exposures evenly, so further ones would dilute a loss of the likeliest.
+    """
+    counts = Counter(map(episode.get_exposure, draw_indexes))
+    total = sum(item.probability for item in episode.exposures)
+    return floor(min(round(counts[x] * total / x.probability, 6) for x in episode.exposures))
+
+
 def list_missing_forks(pairs: Sequence[Pair], fork_counts: ForkCounts) -> list[tuple[int, ForkId]]:
-    """Return those that an arm lacks, each with the index of its pair."""
+    """Return those that an arm lacks, by the index of their pair. No control has advisor draws."""
     measured_ids = [
-        {x.fork_id for x in advised.samples} & {x.fork_id for x in control.samples}
+        ({x.fork_id for x in advised.samples}, {x.fork_id for x in control.samples})
         for advised, control in pairs
     ]
     return [
         (group.pair_index, fork_id)
         for group, count in fork_counts.items()
         for fork_id in map(group.build_fork_id, range(count))
-        if fork_id not in measured_ids[group.pair_index]
+        if fork_id not in measured_ids[group.pair_index][0]
+        or (fork_id not in measured_ids[group.pair_index][1] and not group.advisor_draw)
     ]

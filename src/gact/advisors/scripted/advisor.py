@@ -5,7 +5,7 @@ from collections import deque
 from functools import lru_cache
 from math import ceil
 from random import Random
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 from msgspec.structs import replace
@@ -31,6 +31,7 @@ from gact.core.hint_fields import (
 )
 from gact.crypto.bitmaps import has_node
 from gact.evidence.advisor_status import State
+from gact.faults.round_durations import estimate_round_duration_ms
 from gact.guard.hints import MAX_HINT_BYTES
 from gact.spec.advisor import (
     NodeListAdvice,
@@ -75,35 +76,47 @@ class _SourceValues(msgspec.Struct, frozen=True):
     estimate: Estimate
 
 
+class _Period(NamedTuple):
+    number: int
+    end_us: float
+
+
 class _Phase:
     def __init__(self, spec: PhaseSpec, nodes: frozenset[int], random: Random) -> None:
         self.spec = spec
         self.nodes = nodes
         self.random = random
         self.frozen: _SourceValues | None = None
-        self._period_index = -1
-        self._period_end_us = spec.window_s[0] * 1e6
+        self._period = _Period(-1, spec.window_s[0] * 1e6)
+        self._delay_period: _Period | None = None  # while the clock is stopped
 
-    def is_active(self, observation: Observation, round_index: int) -> bool:
+    def is_active(self, observation: Observation, round_index: int, stopped_us: int) -> bool:
+        """`stopped_us` is how long the clock has been stopped, which a fork's delay does.
+
+        A pattern of `period_ms` continues meanwhile, and then resumes where the clock stopped. One
+        long period would change the guard's mode, and a shifted pattern would miss its faults.
+        """
         spec = self.spec
         is_in_window = spec.window_s[0] <= observation.time_us / 1e6 < spec.window_s[1]
         if not is_in_window or spec.when_mode not in (None, observation.mode):
             return False
         if spec.period_round_count is not None:
-            self._period_index = round_index // spec.period_round_count
-        elif spec.period_ms is None:
+            return spec.pattern[round_index // spec.period_round_count % len(spec.pattern)]
+        if spec.period_ms is None:
             return True
-        else:
-            while self._period_end_us <= observation.time_us:
-                jitter = self.random.uniform(-spec.period_jitter, spec.period_jitter)
-                self._period_end_us += spec.period_ms * 1000 * (1 + jitter)
-                self._period_index += 1
-        return spec.pattern[self._period_index % len(spec.pattern)]
+        period = (stopped_us and self._delay_period) or self._period
+        while period.end_us <= observation.time_us + stopped_us:
+            jitter = self.random.uniform(-spec.period_jitter, spec.period_jitter)
+            period = _Period(
+                period.number + 1, period.end_us + spec.period_ms * 1000 * (1 + jitter)
+            )
+        self._period, self._delay_period = (self._period, period) if stopped_us else (period, None)
+        return spec.pattern[period.number % len(spec.pattern)]
 
     def get_end_us(self) -> int:
         """Return when the window or the current `period_ms` of an active phase ends."""
         end_us = self.spec.window_s[1] * 1e6
-        return ceil(end_us if self.spec.period_ms is None else min(end_us, self._period_end_us))
+        return ceil(end_us if self.spec.period_ms is None else min(end_us, self._period.end_us))
 
 
 class ScriptedAdvisor:
@@ -128,9 +141,16 @@ class ScriptedAdvisor:
         max_lag = max((item.observation_lag_round_count for item in phase_specs), default=0)
         self._history: deque[_SourceValues] = deque(maxlen=max_lag + 1)
         self._round_index = -1  # counts calls: round numbers skip the rest of a failed view
+        self._round_us = 1000 * estimate_round_duration_ms(spec)
+        self._time_us, self._stopped_us = -1, 0
 
     def list_hints(self, observation: Observation) -> list[bytes]:
-        """Return encoded hints, or raise ScriptedFailure."""
+        """Return encoded hints, or raise ScriptedFailure.
+
+        Calls with equal `time_us` are consecutive rounds of a stopped clock.
+        """
+        is_stopped, self._time_us = observation.time_us == self._time_us, observation.time_us
+        self._stopped_us = self._stopped_us + self._round_us if is_stopped else 0
         self._history.appendleft(self._compute_source_values(observation))
         self._round_index += 1
         lines: list[bytes] = []
@@ -141,7 +161,7 @@ class ScriptedAdvisor:
         for phase in reversed(self._phases):
             if phase.spec.is_strategy and phase is not strategy:
                 continue
-            if not phase.is_active(observation, self._round_index):
+            if not phase.is_active(observation, self._round_index, self._stopped_us):
                 continue
             if not self._conditions.evaluate_condition(phase.spec, observation):
                 continue

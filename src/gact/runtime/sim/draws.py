@@ -4,6 +4,7 @@ They depend on the run's timing seed and the fork's id, and not on the arm.
 """
 
 from collections.abc import Callable, Iterator
+from dataclasses import dataclass
 from functools import partial
 from itertools import count, cycle, islice
 from math import ceil
@@ -16,10 +17,12 @@ from msgspec.structs import replace
 from gact.advisors.answers import Answer
 from gact.advisors.hosting.builtin import AnswerFunction
 from gact.advisors.observation import Observation
+from gact.core.environment import NEVER
 from gact.core.views import RESERVED_VIEW_PERIOD, ViewLayout, is_reserved_view
 from gact.crypto.hashing import hash_fields
 from gact.evidence.forks import ForkId, ForkRecord
 from gact.faults.episodes import LEAD_IN_VIEW_COUNT, Episode, Exposure, get_view_duration_s
+from gact.faults.round_durations import estimate_round_duration_ms
 from gact.replication.schedule import LeaderSchedule
 from gact.runtime.drain import get_stop_time_us
 from gact.runtime.sim.copying import GraphCopier
@@ -28,7 +31,6 @@ from gact.spec.experiment import ExperimentSpec, build_cluster_config
 
 _MAX_VIEW_COUNT = 1024  # later views follow the baseline order again
 _HALT_TIMEOUT_COUNT = 50  # after an episode's deadline, to exceed that of `progress`
-_POLL_COUNT = 25  # in the last round for which a fork waits
 
 
 def compute_fork_seed(spec: ExperimentSpec, fork_id: ForkId) -> int:
@@ -83,7 +85,7 @@ def redraw_simulation(
     seed, statuses = compute_fork_seed(spec, fork_id), simulation.get_statuses()
     random, node_count, start_us = Random(seed), spec.cluster.node_count, simulation.now_us
     exposures = episode.exposures if fork_id.has_faulty_leader else ()
-    exposure = exposures[fork_id.draw_index % len(exposures)] if exposures else None
+    exposure = episode.get_exposure(fork_id.draw_index) if exposures else None
     simulation.reseed_delays(seed)
     layout = spec.cluster.views
     lead_count = LEAD_IN_VIEW_COUNT + episode.probe_view_count
@@ -94,12 +96,16 @@ def redraw_simulation(
     simulation.replace_leaders(first_view, tuple(earlier))  # for the views of the delay
     # A fixed position in the views would also fix that of an earlier start, which biases a test.
     is_later = exposure is not None and episode.has_start_before(exposure.window_s[0])
+    clock = AdvisorClock(start_us)
+    if (advisor := simulation.advisor) and not spec.advisor.is_external:
+        advisor.source.compute_answer = clock.wrap_advisor(advisor.source.compute_answer)
     if delay_us := 1000 * fork_id.alignment_ms:
         simulation.delay_schedule(start_us, delay_us)
         simulation.run_until(start_us + delay_us)
     elif episode.can_delay:
         aligned = omitted if is_later else exposure
         delay_us = _delay_episode(simulation, spec, episode, aligned, random)
+    clock.delay_us = delay_us
     round_number = max(simulation.find_highest_round(), 1)
     delayed_view = layout.get_view(round_number) + lead_count
     if exposure is not None:
@@ -115,7 +121,7 @@ def redraw_simulation(
     leaders = [*islice(cycle(earlier), delayed_view - first_view), *leaders]
     simulation.replace_leaders(first_view, tuple(leaders))
     heights = (statuses[x].committed_height if x in statuses else 0 for x in range(node_count))
-    record = ForkRecord(
+    return ForkRecord(
         id=fork_id,
         first_view=first_view,
         leaders=tuple(leaders),
@@ -123,9 +129,6 @@ def redraw_simulation(
         start_us=start_us,
         delay_us=delay_us,
     )
-    if (advisor := simulation.advisor) and not spec.advisor.is_external:
-        advisor.source.compute_answer = delay_advisor(advisor.source.compute_answer, record)
-    return record
 
 
 def _draw_leaders(
@@ -155,7 +158,7 @@ def _delay_episode(
     Both arms wait for one random position in the cycle, so equal advice gives equal results. A
     disturbance that the episode ends must last equally long in both, so they wait equally long.
     """
-    start_us, round_us = simulation.now_us, 1000 * spec.cluster.min_round_interval_ms
+    start_us, round_us = simulation.now_us, 1000 * estimate_round_duration_ms(spec)
     layout = spec.cluster.views
     cycle_count = RESERVED_VIEW_PERIOD * layout.round_count
     target_round = random.randrange(cycle_count)
@@ -167,33 +170,36 @@ def _delay_episode(
         round_index = target_round % ceil(layout.round_count / 2)
         target_round = first_round + round_index - (lead_us + offset_us - 1) // round_us
     delay_us = random.randrange(cycle_count * round_us)
-    # Rounds can take longer than their minimum interval.
-    max_delay_us = delay_us // 2 + (cycle_count + 2) * round_us
+    # Rounds can take longer than their estimate.
+    max_delay_us = delay_us // 2 + (cycle_count + 3) * round_us
     simulation.delay_schedule(start_us, max_delay_us)
     if not episode.ends_earlier_disturbance:
-        last_us, distance = start_us + max_delay_us - round_us, 0
-        while simulation.now_us < last_us:
-            previous_distance = distance
-            distance = (target_round - simulation.find_highest_round()) % cycle_count
-            if distance == 0 != previous_distance:
-                break
-            step_us = round_us // (_POLL_COUNT if distance == 1 else 2)
-            simulation.run_until(min(simulation.now_us + step_us, last_us))
-        delay_us = simulation.now_us - start_us + offset_us
+        # The offset counts from an exact entry. From a poll, each arm would keep its run's phase
+        # against the polls in all of its forks. The preceding round leaves time for the last step.
+        last_us = start_us + max_delay_us - 2 * round_us
+        entry_us = simulation.run_until_entry(
+            lambda x: (x + 1 - target_round) % cycle_count == 0, last_us, round_us // 2
+        )
+        delay_us = min(entry_us or last_us, last_us) + round_us + offset_us - start_us
     simulation.run_until(start_us + delay_us)
     simulation.delay_schedule(start_us, delay_us - max_delay_us)
     return delay_us
 
 
-def delay_advisor(compute_answer: AnswerFunction, record: ForkRecord) -> AnswerFunction:
-    """Stop a built-in advisor's clock during the fork's delay, because it knows the schedule."""
+@dataclass
+class AdvisorClock:
+    """Stops a built-in advisor's clock during a fork's delay, because it knows the schedule."""
 
-    def compute_delayed_answer(observation: Observation) -> Answer:
-        now_us = observation.time_us
-        time_us = min(now_us, max(record.start_us, now_us - record.delay_us))
-        return replace(compute_answer(replace(observation, time_us=time_us)), time_us=now_us)
+    start_us: int
+    delay_us: int = NEVER  # until the delay has ended
 
-    return compute_delayed_answer
+    def wrap_advisor(self, compute_answer: AnswerFunction) -> AnswerFunction:
+        def compute_delayed_answer(observation: Observation) -> Answer:
+            now_us = observation.time_us
+            time_us = min(now_us, max(self.start_us, now_us - self.delay_us))
+            return replace(compute_answer(replace(observation, time_us=time_us)), time_us=now_us)
+
+        return compute_delayed_answer
 
 
 def _select_faulty_views(

@@ -19,7 +19,7 @@ import numpy.ma
 import numpy.random  # noqa: F401 (otherwise each fork imports both)
 from msgspec.structs import replace
 
-from gact.advisors.hosting.sim import SimAdvisor
+from gact.advisors.hosting.sim import SavedProcess, SimAdvisor
 from gact.advisors.status import AdvisorCopyError
 from gact.errors import RunError
 from gact.evidence.advisor_status import find_advisor_status
@@ -32,6 +32,7 @@ from gact.runtime.protocol import describe_protocol
 from gact.runtime.sim.draws import compute_fork_seed, reseed_advisor, run_fork_episode
 from gact.runtime.sim.simulation import Simulation
 from gact.spec.experiment import ExperimentSpec, build_cluster_config
+from gact.spec.simulator import WITHDRAWN_DRAW
 from gact.trace.archive import ArchiveRecorder
 
 # An advisor's part of a fork. The parent enters it, and the child calls its value first.
@@ -70,6 +71,8 @@ def branch_advisor(spec: ExperimentSpec, advisor: SimAdvisor | None, fork_id: Fo
     def restart_source() -> None:
         advisor.start_source(spec, config, advisor.save_process())
 
+    if fork_id.advisor_draw == WITHDRAWN_DRAW:
+        return nullcontext(partial(advisor.start_source, spec, config, SavedProcess(None)))
     if fork_id.advisor_draw:
         replicate_spec = replace(spec, replicate=fork_id.advisor_draw)
         return nullcontext(partial(advisor.start_source, replicate_spec, config))

@@ -75,6 +75,7 @@ class Simulation:
         self._advisor = advisor
         self._is_closed = self._has_drained = False
         self._highest_round = 0  # at the latest crash
+        self._entry_times_us: dict[int, int] | None = None  # by round, during `run_until_entry`
         self._schedule = FaultSchedule(spec)
         self._conditions = FaultConditions()
         self._byzantine_nodes = frozenset(spec.list_byzantine_nodes())
@@ -126,6 +127,24 @@ class Simulation:
         self._check_open()
         self._advance_time(end_us, stops_at_call=False)
         self._record_rows()
+
+    def run_until_entry(
+        self, is_awaited: Callable[[int], bool], end_us: int, step_us: int
+    ) -> int | None:
+        """Return the exact time at which the first node enters a new round that `is_awaited`.
+
+        The simulation stops at most `step_us` later. Return None if it reaches `end_us` first.
+        """
+        first_round, self._entry_times_us = self.find_highest_round() + 1, {}
+        try:
+            while self.now_us < end_us:
+                self.run_until(min(self.now_us + step_us, end_us))
+                for round_number, time_us in self._entry_times_us.items():
+                    if round_number >= first_round and is_awaited(round_number):
+                        return time_us
+            return None
+        finally:
+            self._entry_times_us = None
 
     def run_until_drained(self, report_progress: Callable[[float], None] | None = None) -> None:
         """Run until the load is answered and restarted nodes have caught up, or the drain ends."""
@@ -300,6 +319,9 @@ class Simulation:
                 self._clients.handle_message(event[2], event[6], items[event[3]])
             elif reason in (layout.NEEDS_STEP, layout.NEEDS_RECORDED_STEP):
                 command = steps.execute_step(event, steps.states[event[4]], items[event[3]])
+                if self._entry_times_us is not None:  # only such a step creates a round's state
+                    round_number = steps.states[-1].node.get_status().round
+                    self._entry_times_us.setdefault(round_number, int(kernel.run["event_us"]))
             elif reason == layout.HAS_SUBMITS:
                 submissions = self._clients.take_submissions(count=event[3])
                 command = steps.execute_step(event, steps.states[event[4]], submissions)

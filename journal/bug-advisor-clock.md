@@ -1,0 +1,20 @@
+# A built-in advisor's clock ran ahead in a fork, and then jumped back
+
+**Found by** a model that tested the verdict.
+
+**How it showed.** A script's timeout of 6 s was `harmed`, and its recorded hints were `unharmed` in 4 of 7 seeds.
+`gact shrink` replays an external advisor's hints, so it failed.
+
+**Cause.** The clock was wrapped only after the delay had been simulated. A recording cannot go back, so it answered
+nothing, and the nodes fell back just before the fault. A pattern of `period_ms` stayed in one period for as long as the
+delay had lasted.
+
+**Fix.** `AdvisorClock` stops the clock before the delay begins. That alone would stretch one period of a pattern to
+6 s: `flapping` could complete a streak that no run completes. A pattern therefore continues on a copy of its period
+during the delay, and then resumes where it stopped.
+
+**Tests.** `test_advice_keeps_its_times_against_the_delayed_faults` and
+`test_pattern_continues_during_the_delay_and_then_keeps_its_phase`.
+
+**Cost.** None in CPU time. The advice that is in force at the fork lasts up to 6.4 s longer than in a run, and a
+recording repeats one answer for that long.
