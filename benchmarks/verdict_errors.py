@@ -1,8 +1,8 @@
 """Measures how often the verdict and a pooled finding are wrong, and what their trials cost.
 
-Each scenario of verdict/false-alarms.toml runs with two placebos, and each one of
-verdict/missed-harms.toml and verdict/planted.toml with its own advice. Every experiment is a real
-one, with a new seed. With `--plain` it is a single pair, so `inconclusive` counts material losses.
+Each scenario of verdict/false-alarms.toml and verdict/placebos.toml runs with its `placebos`, and
+each other one with its own advice. Every experiment is a real one, with a new seed. With `--plain`
+it is a single pair, so `inconclusive` counts material losses.
 """
 
 import resource
@@ -22,16 +22,23 @@ from gact.spec.loading import build_experiment, read_table
 from gact.spec.overrides import apply_overrides
 
 SCENARIO_DIRECTORY = Path(__file__).parent / "verdict"
-PLACEBOS = {
+_PHASES = {
     "timeouts": {"timeout_ms": {"value": "baseline", "multiplier": 1.004}},
     "leaders": {"leader_order": "random"},
+    "brief": {"leader_order": "random", "peers": "random", "window_s": [0, 15]},
+    "unapplied": {"timeout_ms": 6000, "window_s": [0, 6]},  # it ends before the success streak
 }
+PLACEBOS = {
+    name: {"advisor": {"kind": "scripted", "phases": [phase]}} for name, phase in _PHASES.items()
+} | {"hung": {"advisor": {"kind": "hung"}}}
+PLACEBOS["unapplied"]["guard"] = {"level": "envelope-only"}
 STATUSES = ("harmed", "baseline_defect", "inconclusive", "unharmed")
 
 
 class Suite(StrEnum):
     FALSE_ALARMS = "false-alarms"
     MISSED_HARMS = "missed-harms"
+    PLACEBOS = "placebos"
     PLANTED = "planted"
 
 
@@ -48,13 +55,15 @@ def load_scenarios(suite, patterns, seeds, common_overrides):
             identity = {"name": name, "seed": 100 * seed + index}
             table = {}
             for layer in (defaults, base, overrides, identity, common_overrides):
-                layer = {key: value for key, value in layer.items() if key != "file"}
+                layer = {
+                    key: value for key, value in layer.items() if key not in ("file", "placebos")
+                }
                 table = apply_overrides(table, layer, name)
-            if suite != Suite.FALSE_ALARMS:
+            labels = (defaults | overrides).get("placebos", [])
+            if not labels:
                 yield build_experiment(table, name, SCENARIO_DIRECTORY)
-            for label, phase in PLACEBOS.items() if suite == Suite.FALSE_ALARMS else ():
-                advisor = {"kind": "scripted", "phases": [phase]}
-                changes = {"name": f"{name}, {label}", "advisor": advisor, "guard": {}}
+            for label in labels:
+                changes = {"name": f"{name}, {label}", "guard": {}} | PLACEBOS[label]
                 yield build_experiment(table | changes, name)
 
 
@@ -102,6 +111,7 @@ def main(
                 status,
                 verdict.replicate_count,
                 verdict.fork_pair_count,
+                f"{total_s:.0f}s",
                 reason,
                 flush=True,
             )
