@@ -2,6 +2,7 @@
 
 import errno
 import os
+import re
 import shutil
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
@@ -161,6 +162,16 @@ def test_backup_of_a_later_epoch_is_refused_without_its_checkpoint(directory):
     (path / "checkpoint").unlink()
     with pytest.raises(InputError, match="without the checkpoint: 0"):
         restore_cluster(directory, [path], True)
+
+
+def test_accepted_backup_without_its_checkpoint_keeps_the_initial_state_of_its_epoch(directory):
+    result = recover_cluster(ClusterDirectory(directory), [], False)
+    path = result.cluster.get_data_directory(0)
+    invert_byte(path / "checkpoint")
+    (path / "accept-incomplete").touch()
+    summary = restore_cluster(directory, [path], True).summary
+    [commands] = re.findall(r" [1-9][\d,]* commands", " ".join(result.summary))
+    assert commands in " ".join(summary)
 
 
 def test_checkpoint_does_not_hide_a_truncated_log_from_a_recovery(directory):

@@ -118,7 +118,7 @@ def _count_piece(
 def _has_legal_fields(piece: Piece, stripe_count: int) -> bool:
     """They bound what a faulty leader makes others relay, as a multiple of its payload.
 
-    A request's encoding is less than twice its `size_bytes`.
+    A request with a real signature encodes to less than twice its `size_bytes`.
     """
     data_count, max_bytes = piece.data_count, 2 * piece.header.payload_bytes
     return (

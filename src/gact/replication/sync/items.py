@@ -53,8 +53,8 @@ class Payload(Struct, frozen=True):
 
     @property
     def max_bytes(self) -> int:
-        """A request's encoding is less than twice its `size_bytes`."""
-        return 2 * self.header.payload_bytes + _ARRAY_HEADER_BYTES
+        """Even with the longest signature, a request encodes to under three times `size_bytes`."""
+        return 3 * self.header.payload_bytes + _ARRAY_HEADER_BYTES
 
     def is_pruned(self, snapshot_height: int) -> bool:
         return self.header.height <= snapshot_height
@@ -74,6 +74,7 @@ class Assembly(Struct, frozen=True):
     received_bytes: int = 0  # in `parts`
     later_parts: Mapping[int, bytes] = {}  # by offset
     is_mixed: bool = False  # its first parts are from another source
+    has_claim: bool = False  # `total_bytes` is from this source, which must not change it
 
     @property
     def missing_bytes(self) -> int:
@@ -88,6 +89,7 @@ class Assembly(Struct, frozen=True):
         return replace(
             self,
             total_bytes=total_bytes,
+            has_claim=True,
             parts=parts,
             received_bytes=received_bytes,
             later_parts=later_parts,

@@ -9,10 +9,11 @@ from gact.replication import chain
 from gact.replication.messages.sync import ChunkResponse
 from gact.replication.sync.items import Assembly, Item, Payload, remove_keys
 from gact.replication.sync.pool import MAX_ACTIVE_COUNT, SourcePool
-from gact.replication.sync.state import Source
+from gact.replication.sync.state import Query, Source
 from gact.replication.sync.window import MIN_RANGE_BYTES
 
 _TAKEOVER_SPEEDUP = 2
+_MAX_REFUSAL_COUNT = 512  # remembered per source
 _INITIAL_SOURCE_COUNT = 4  # each gives a quarter of its link, and needs its own slow start
 
 
@@ -27,7 +28,7 @@ class RangeScheduler:
         for source in self._active:
             for digest in source.assemblies:
                 item = items.get(digest)
-                if item and not item.is_pruned(source.snapshot_height):
+                if item and source.may_hold(item, pool.now_us):
                     self._claim_item(source, item, speedup=1)
 
     def fill_window(self) -> None:
@@ -58,11 +59,11 @@ class RangeScheduler:
             if self._owners.get(digest) is source and self.send_query(source, self._items[digest]):
                 return True
         for digest, item in self._items.items():
-            if digest not in self._owners and not item.is_pruned(source.snapshot_height):
+            if digest not in self._owners and source.may_hold(item, self._pool.now_us):
                 self._owners[digest] = source
                 return self.send_query(source, item)
         for item in () if source.queries else self._items.values():
-            if not item.is_pruned(source.snapshot_height) and (
+            if source.may_hold(item, self._pool.now_us) and (
                 is_probe or self._claim_item(source, item, _TAKEOVER_SPEEDUP)
             ):
                 return self.send_query(source, item)
@@ -105,7 +106,7 @@ def _open_assembly(pool: SourcePool, source: Source, item: Item) -> Assembly:
     for other in pool.sources.values() if pool.state.may_mix else ():
         longer = other.assemblies.get(item.digest, assembly)
         if longer.received_bytes > assembly.received_bytes + source.queued_bytes:
-            assembly = replace(longer, later_parts={}, is_mixed=True)
+            assembly = replace(longer, later_parts={}, is_mixed=True, has_claim=False)
     source.assemblies = {**source.assemblies, item.digest: assembly}
     return assembly
 
@@ -116,16 +117,19 @@ def record_range(pool: SourcePool, source: Source, response: ChunkResponse) -> N
     if query is None or not isinstance(item := query.subject, Item):
         return
     if not response.total_bytes:
-        _record_refusal(pool, source, item)
+        _record_refusal(pool, source, query, item)
         return
     remaining_bytes = max(response.total_bytes - query.offset, 0)
     max_bytes = min(query.size_bytes + MIN_RANGE_BYTES, remaining_bytes)
     has_legal_size = min(query.size_bytes, remaining_bytes) <= len(data) <= max_bytes
-    if not has_legal_size or response.total_bytes > item.max_bytes:
+    # A source that always lacked one more byte would seem to finish first, and keep the item.
+    assembly = source.assemblies.get(item.digest)
+    is_changed = assembly and assembly.has_claim and assembly.total_bytes != response.total_bytes
+    if is_changed or not has_legal_size or response.total_bytes > item.max_bytes:
         pool.reject_source(source)
         return
     pool.record_response(source, query, len(data))
-    if (assembly := source.assemblies.get(item.digest)) is None:
+    if assembly is None:
         return
     assembly = assembly.add_range(query.offset, data, response.total_bytes)
     source.assemblies = {**source.assemblies, item.digest: assembly}
@@ -163,12 +167,22 @@ def _join_parts(parts: Sequence[bytes]) -> bytes:
     return viewed if isinstance(viewed, bytes) and viewed == joined else joined
 
 
-def _record_refusal(pool: SourcePool, source: Source, item: Item) -> None:
-    """The source lags too, or the block is abandoned. The next listing starts from the tip."""
-    pool.deactivate_source(source, pool.config.base_timeout_us // 2)
-    source.expired_queries, source.assemblies = (), remove_keys(source.assemblies, (item.digest,))
+def _record_refusal(pool: SourcePool, source: Source, query: Query, item: Item) -> None:
+    """The source lags too, or the block is abandoned. The next listing starts from the tip.
+
+    Any member can list an abandoned block again, so only its first refusal excludes the source.
+    """
+    timeout_us = pool.config.base_timeout_us
+    if item.digest in source.refusals:
+        source.remove_queries([query])
+    else:
+        pool.deactivate_source(source, timeout_us // 2)
+        source.expired_queries = ()
+    source.assemblies = remove_keys(source.assemblies, (item.digest,))
     if not isinstance(item, Payload):
         return
+    earlier = list(source.refusals.items())[1 - _MAX_REFUSAL_COUNT :]
+    source.refusals = dict([*earlier, (item.digest, pool.now_us + timeout_us)])
     pool.state.has_refused_payload = True
     if not any(item.digest in other.assemblies for other in pool.list_active()):
         pool.state.payloads = remove_keys(pool.state.payloads, (item.digest,))

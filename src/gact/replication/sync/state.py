@@ -40,6 +40,7 @@ class Source(Struct):
     queued_bytes: int = 0  # of `queries`
     expired_queries: tuple[Query, ...] = ()  # a late response still counts
     assemblies: Mapping[bytes, Assembly] = {}  # by the item's digest
+    refusals: Mapping[bytes, int] = {}  # by a refused item's digest: when it may be asked again
     round_trip_us: int = 0  # its shortest response time; 0 before the first
     bytes_per_s: int = 0  # smoothed over its responses; unlike the window, without growth
     response_us: int = 0  # the time of its last data
@@ -62,6 +63,10 @@ class Source(Struct):
     def range_bytes(self) -> int:
         """One is in transit while the query for the next one travels."""
         return max(MIN_RANGE_BYTES, min(self.window.size_bytes // 2, MAX_RANGE_BYTES))
+
+    def may_hold(self, item: Item, now_us: int) -> bool:
+        is_refused = now_us < self.refusals.get(item.digest, 0)
+        return not (is_refused or item.is_pruned(self.snapshot_height))
 
     def find_query(self, query_id: int) -> Query | None:
         queries = self.queries + self.expired_queries

@@ -1,6 +1,7 @@
 """Reads the backups of `--restore`, which may be of any one epoch."""
 
 from collections.abc import Sequence
+from contextlib import suppress
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -11,6 +12,7 @@ from gact.consensus.restart.epochs import (
 )
 from gact.errors import InputError
 from gact.replication.records import RecoveredState, SafetyRecord
+from gact.standing.first_start import read_initial_state
 from gact.standing.recovery.disk_copies import (
     DiskCopy,
     find_epoch,
@@ -79,6 +81,9 @@ def read_backups(
         if state and blocks is None and (match := find_epoch(cluster, cluster_id, state)):
             source_epoch, shared = match
             blocks = SurvivingBlocks(shared)
+            membership = replace(source.membership, epoch=source_epoch)
+            with suppress(InputError):  # each backup of the epoch had this state or a later one
+                blocks.add_disk(read_initial_state(ClusterDirectory(cluster.path, membership)))
         if state and blocks:
             blocks.add_disk(state)
     if blocks is None:
