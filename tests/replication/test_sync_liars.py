@@ -36,7 +36,7 @@ def build_lagging_network(has_snapshot):
     value = random.Random(1).randbytes(2 * MEBIBYTE)
     if has_snapshot:
         return build_network_with_snapshot(value)
-    network = ScriptedNetwork(max_run_bytes=8 * MEBIBYTE)
+    network = ScriptedNetwork(max_run_bytes=8 * MEBIBYTE, snapshot_interval_bytes=64 * MEBIBYTE)
     network.stop_node(0)
     network.submit_requests(network.build_request(command_count=1, value=value))
     network.run_until_commits(20)
@@ -58,7 +58,7 @@ def test_source_that_always_lacks_one_more_byte_loses_its_item(has_snapshot):
     network.drop_messages(hold_query)
     network.start_node(0)
     height = network.get_height(1)
-    for _ in range(1000):
+    for _ in range(300):
         network.run_for(0.005)
         if queries:
             query = queries.pop(0)
@@ -69,8 +69,13 @@ def test_source_that_always_lacks_one_more_byte_loses_its_item(has_snapshot):
 
 
 def test_repeated_listings_of_abandoned_blocks_do_not_stall_a_snapshot(monkeypatch):
-    value = random.Random(1).randbytes(4 * MEBIBYTE)
-    network = build_network_with_snapshot(value, egress_bytes_per_s=8_000_000)
+    settings = {"snapshot_interval_bytes": MEBIBYTE, "egress_bytes_per_s": 8_000_000}
+    network = ScriptedNetwork(max_run_bytes=8 * MEBIBYTE, **settings)
+    network.stop_node(0)
+    for seed in range(3):
+        value = random.Random(seed).randbytes(3 * MEBIBYTE)
+        network.submit_requests(network.build_request(command_count=1, value=value))
+        network.run_until_commits(20)
     collect_vote, liar, listings = leader.collect_vote, 3, []
 
     def withhold_qc(replica, vote):
@@ -94,6 +99,7 @@ def test_repeated_listings_of_abandoned_blocks_do_not_stall_a_snapshot(monkeypat
         for listing in listings:
             network.deliver(liar, 0, listing)
     assert network.list_trace_events("snapshot_installed", 0)
+    assert network.get_height(0) >= network.get_height(1) - 1
     assert {query.block_digest for query in network.list_sent(BlockQuery)} & {
         listing.last_qc.block_digest for listing in listings
     }
