@@ -41,6 +41,7 @@ class CheckedRun:
     excess_fault_intervals: list[Interval]
     lost_evidence: list[str]
     lost_tail_nodes: set[int]
+    unanswered_get_count: int = 0  # committed, but its value reached no client
     plugin_metrics: dict[str, float] = field(default_factory=dict)
 
     @cached_property

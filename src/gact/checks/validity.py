@@ -1,7 +1,7 @@
 """`validity`: the log holds the clients' requests, once and in order, and reads are right."""
 
 from collections import deque
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from itertools import pairwise
 from operator import attrgetter, eq
 from pathlib import Path
@@ -117,6 +117,7 @@ class _Replica:
         # For each executed span, the count, the size and the digest of its results.
         columns = np.zeros((3, len(log.spans)), np.int64)
         self.result_counts, self.result_sizes_bytes, self.result_digests = columns
+        self.unanswered_get_count = 0  # executed gets, less the results that clients accepted
         workload, self._log = Workload(spec), log
         self._sent = [_SentRequests(workload, *item) for item in enumerate(evidence.sessions)]
         self._content = create_content_scheme(evidence.content_hash)
@@ -139,6 +140,8 @@ class _Replica:
         is_sent = starts + counts <= rows[:, request_row.SESSION].searchsorted(sessions, "right")
         spans = np.column_stack((starts, counts))[: _count_leading(is_sent)]
         spans = spans[: self._count_equal_spans(start, requests, spans)]
+        get_counts = np.append(0, rows[:, request_row.GET_COUNT].cumsum())
+        self.unanswered_get_count += int((get_counts[spans.sum(1)] - get_counts[spans[:, 0]]).sum())
         for sizes, *columns in self._model.execute_spans(requests, spans, copies_values=False):
             own = slice(start, start := start + len(sizes))
             self.result_counts[own], self.result_sizes_bytes[own] = sizes.T
@@ -207,6 +210,7 @@ def _check_reads(
             accepted[name][is_executed] for name in ("first_sequence", "last_sequence", "digest")
         )
         findings.checked_count += int(replica.result_counts[spans].sum())
+        replica.unanswered_get_count -= int(replica.result_counts[np.unique(spans)].sum())
         is_wrong = (firsts != log.first_sequences[spans]) | (lasts != log.last_sequences[spans])
         is_wrong |= digests != replica.result_digests[spans]
         violations += np.column_stack((spans, firsts, lasts))[is_wrong].tolist()
@@ -228,9 +232,15 @@ def _check_result_sizes(findings: Findings, log: _Log, replica: _Replica) -> Non
 
 
 def check_validity(
-    run_directory: Path, spec: ExperimentSpec, blocks: Sequence[CommittedBlock]
+    run_directory: Path,
+    spec: ExperimentSpec,
+    blocks: Sequence[CommittedBlock],
+    record_unanswered_gets: Callable[[int], None] = lambda _: None,
 ) -> PromiseResult:
-    """Check `blocks`, the log from height 1. The count is of commands plus read results."""
+    """Check `blocks`, the log from height 1. The count is of commands plus read results.
+
+    `record_unanswered_gets` gets the number of committed gets whose value reached no client.
+    """
     findings, evidence = Findings(), read_client_evidence(run_directory, spec.load.session_count)
     if not evidence.is_complete:
         findings.note = "the client evidence is missing, truncated or damaged"
@@ -252,4 +262,5 @@ def check_validity(
         findings, evidence, log, replica, count
     )  # after a wrong log, which can be their cause
     _check_result_sizes(findings, log, replica)
+    record_unanswered_gets(replica.unanswered_get_count)
     return findings.build_result()

@@ -72,6 +72,9 @@ def _describe_shortfall(
             f"it acknowledged {acknowledged_count / offered_count:.1%} of the commands offered "
             "while it had a quorum"
         )
+    if run.unanswered_get_count > _MAX_UNACKNOWLEDGED_FRACTION * counts.sum():
+        fraction = run.unanswered_get_count / counts.sum()
+        return f"{fraction:.1%} of the offered commands are gets whose value reached no client"
     parts = starts_us * _PART_COUNT // convert_to_us(spec.duration_s)
     waits_by_part_us = [waits_us[is_counted & (parts == part)] for part in range(_PART_COUNT)]
     if not all(map(len, waits_by_part_us)):
