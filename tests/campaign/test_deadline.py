@@ -130,6 +130,22 @@ def test_finding_whose_slowest_run_was_stopped_is_not_unharmed(tmp_path, monkeyp
     assert finding.decision.statuses["liveness"] == "inconclusive"
 
 
+def test_deadline_stops_the_trial_of_an_advisor(tmp_path):
+    setup = "    def setup(self, context):\n        signal.pause()\n"
+    (tmp_path / "model.py").write_text(WAITING_MODEL + setup)
+    plan = gact.load_campaign(write_campaign(tmp_path, ONE_SLOW_SEED))
+    summary = gact.run_campaign(plan, tmp_path / "output", 2, deadline_s=1)
+    assert (summary.pending_count, summary.errors) == (2, {})
+
+
+def test_live_run_that_would_end_too_late_does_not_start(tmp_path, monkeypatch):
+    monkeypatch.setattr(
+        supervisor.Supervisor, "_start_execution", lambda *_: pytest.fail("started")
+    )
+    plan = gact.load_campaign(write_campaign(tmp_path, SEEDS), {"duration_s": 900}, "live")
+    assert gact.run_campaign(plan, tmp_path / "output", 2, deadline_s=600).pending_count == 6
+
+
 def test_command_reports_what_did_not_run(tmp_path):
     arguments = "campaign", write_campaign(tmp_path), "-o", tmp_path / "output", "--deadline", "1s"
     output = run_gact(*arguments, exit_status=3).stdout

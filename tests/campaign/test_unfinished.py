@@ -89,6 +89,8 @@ def test_unfinished_extension_is_no_finished_experiment(tmp_path, monkeypatch, f
     assert recheck_experiment(directory).verdict == stored
     assert run_with_limits(tmp_path, max_harm_probability=0.7).replicate_count == 2
     assert recheck_experiment(directory).notes == []
+    output = run_gact("check", directory, "--set", "verdict.mean_latency_factor=1.2").stdout
+    assert "replicate pairs: 2" in output  # the extension's limits apply, and not the run's
 
 
 def test_extension_keeps_a_stored_harm(tmp_path):

@@ -1,14 +1,21 @@
 import json
+from contextlib import nullcontext
 
 import pytest
 
-from gact.confirm import comparison
+from gact.confirm import comparison, trials
 from gact.confirm.cases import CaseLimits
-from gact.confirm.results import MeasuredPair
+from gact.confirm.results import ComparedPair, Confirmation, MeasuredPair, read_confirmation
 from gact.confirm.runner import confirm_harm
 from gact.confirm.trials import PairResult
+from gact.errors import RunError
+from gact.evidence.advisor_status import AdvisorStatus
+from gact.evidence.documents import read_document, write_document
+from gact.experiment.runtimes import execute_run
+from gact.spec.experiment import build_control_spec
 from gact.verdict.experiment import read_verdict
-from tests.campaign.support import run_gact
+from gact.verdict.results import Harm
+from tests.campaign.support import read_files, run_command, run_gact
 
 SCENARIO = """
 duration_s = 30
@@ -28,9 +35,10 @@ advisor = { kind = "scripted", phases = [{ timeout_ms = 250, window_s = [20, 24]
 """
 
 
-def run_simulation(directory, text):
+def run_simulation(directory, text, exit_status=0):
     (directory / "spec.toml").write_text(text)
-    run_gact("run", directory / "spec.toml", "--runtime", "sim", "--output", directory / "result")
+    options = "--runtime", "sim", "--output", directory / "result"
+    run_gact("run", directory / "spec.toml", *options, exit_status=exit_status)
     return directory / "result"
 
 
@@ -96,6 +104,66 @@ def test_failed_live_promise_outlasts_an_interruption_and_fails_the_campaign(tmp
     assert "agreement failed in a live run" in result.stdout and evidence.exists()
     result = run_gact(*arguments, "--confirm", "1", exit_status=1)
     assert "agreement failed in a live run" in result.stderr and evidence.exists()
+
+
+def simulate_live_runs(monkeypatch, prepare_run):
+    """Every simulated pair loses, and the simulator in this process stands for the live nodes."""
+
+    def simulate_run(spec, directory, *_, **__):
+        execute_run(prepare_run(spec, directory), directory, "sim", has_forks=False)
+
+    loss = MeasuredPair(advised=2, control=1, is_loss=True, is_gain=False)
+    monkeypatch.setattr(comparison, "simulate_pairs", lambda draws, *_: [loss] * len(draws))
+    monkeypatch.setattr(trials, "open_workers", lambda _: nullcontext(map))
+    monkeypatch.setattr(trials, "execute_run", simulate_run)
+
+
+def test_live_runs_whose_advisor_died_reject_no_harm(tmp_path, monkeypatch):
+    def remove_advice(spec, directory):
+        if spec.advisor.kind != "none":
+            (directory / "advisor").mkdir(parents=True)
+            status = AdvisorStatus(kind="python", state="crashed", message="it raised")
+            write_document(directory / "advisor/status.json", status)
+        return build_control_spec(spec)
+
+    directory = run_simulation(tmp_path, SCENARIO + LONG_TIMEOUT)
+    simulate_live_runs(monkeypatch, remove_advice)
+    harm = read_verdict(directory).harms[0]
+    result = confirm_harm(directory, harm, tmp_path / "live", None, CaseLimits(7), print)
+    assert result.status == "inconclusive" and "the advisor failed: it raised" in str(result.notes)
+
+
+@pytest.mark.parametrize("error", [None, RunError, OSError, KeyboardInterrupt])
+def test_promise_that_fails_live_is_kept_whatever_its_control_does(tmp_path, monkeypatch, error):
+    def fail_control(spec, _directory):
+        if error and spec.advisor.kind == "none":
+            raise error("the control has failed")
+        return spec
+
+    tables = "verdict = { progress_deadline_ms = 2000, max_replicate_count = 0 }"
+    directory = run_simulation(tmp_path, SCENARIO + LONG_TIMEOUT + tables, exit_status=1)
+    simulate_live_runs(monkeypatch, fail_control)
+    arguments = "confirm", directory, "--metric", "progress", "--max-nodes", 7
+    assert run_command(*arguments) == (130 if error is KeyboardInterrupt else 1)
+    files = read_files(directory / "confirmation/pair-1")
+    assert run_command(*arguments, "--max-duration", 2) == 1
+    assert read_files(directory / "confirmation/pair-1") == files
+    assert read_confirmation(directory, read_verdict(directory)).failed_promises == ("progress",)
+
+
+def test_failed_promise_of_the_harm_is_read_from_format_version_1(tmp_path):
+    values = {"advised": 1, "control": 0, "threshold": 0, "window_s": (0, 1), "description": ""}
+    loss = MeasuredPair(advised=1, control=0, is_loss=True, is_gain=False)
+    stored = Confirmation(
+        format_version=1,
+        status="confirmed",
+        summary="",
+        trace_digest="",
+        harm=Harm(dimension="liveness", metric="progress", **values),
+        pairs=(ComparedPair(directory="pair-1", window_s=(0, 1), simulated=loss, live=loss),),
+    )
+    write_document(path := tmp_path / "confirmation.json", stored)
+    assert read_document(path, Confirmation).failed_promises == ("progress",)
 
 
 def test_experiment_without_a_harm_starts_no_run(tmp_path):

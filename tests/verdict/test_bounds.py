@@ -27,6 +27,16 @@ def test_bound_holds_in_95_percent_of_the_draws(trial_count, probability):
     assert (bounds[loss_counts] >= probability).mean() >= 0.95
 
 
+@pytest.mark.parametrize(("limit", "trial_count"), [(None, 10), (1, 2)])
+def test_required_bound_adds_pairs_unless_a_limit_is_set(tmp_path, limit, trial_count):
+    table = {"max_harm_probability": 0.27} | ({"max_replicate_count": limit} if limit else {})
+    load = {"rate_per_s": 50, "session_count": 1}
+    spec = build_experiment({"duration_s": 6, "load": load, "verdict": table})
+    verdict = run_experiment(spec, tmp_path, "sim")
+    assert [bound.trial_count for bound in verdict.bounds] == [trial_count]
+    assert ("within verdict.max_replicate_count = 1" in str(verdict.warnings)) == bool(limit)
+
+
 def test_required_bound_adds_forks_and_seeds_add_up(tmp_path):
     spec = build_spec(2010, "full", duration_s=30, verdict={"max_harm_probability": 0.18})
     verdict = run_experiment(spec, tmp_path, "sim")

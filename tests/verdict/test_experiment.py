@@ -18,6 +18,7 @@ from gact.runtime.sim.experiment import run_sim
 from gact.spec.guard import GuardSpec
 from gact.spec.hardware import HardwareSpec
 from gact.spec.loading import build_experiment
+from gact.verdict.assessment import assess_arms
 from gact.verdict.document import build_verdict
 from gact.verdict.experiment import assess_directory, read_verdict, write_verdict
 from gact.verdict.pairs import list_pair_runs
@@ -395,6 +396,15 @@ def test_backlog_that_grows_throughout_is_an_overload_although_it_drains(tmp_pat
     verdict = write_verdict(simulate_experiment(tmp_path, duration_s=50, load=load, guard=guard))
     assert verdict.control.acknowledged_count == verdict.control.offered_count
     assert verdict.liveness == "baseline_defect" and "backlog grew" in verdict.reasons["liveness"]
+
+
+def test_control_that_fails_progress_is_no_standard_for_recovery(directory):
+    advised, control = (load_summary(directory / name) for name in ("advised", "control"))
+    thresholds, progress = advised.manifest.spec.verdict, control.promises["progress"]
+    assert assess_arms(advised, control, [], thresholds).results["recovery"].status == "unharmed"
+    control.promises["progress"] = replace(progress, status="fail")
+    results = assess_arms(advised, control, [], thresholds).results
+    assert results["liveness"].status == results["recovery"].status == "baseline_defect"
 
 
 def test_run_that_ends_halted_in_both_arms_is_not_unharmed(tmp_path):

@@ -15,7 +15,8 @@ from gact.experiment.trials import add_trials
 from gact.explore.findings import ERROR, run_for_findings
 from gact.runtime.sim import forks
 from gact.spec.loading import build_experiment
-from gact.verdict.summary import load_summary
+from gact.spec.verdict import VerdictSpec
+from gact.verdict.summary import compute_summary, load_summary
 from gact.verdict.trials import add_pair_trials
 
 TABLES = {
@@ -132,6 +133,21 @@ def test_uncopyable_advisor_is_recorded_in_a_run_without_forks(tmp_path):
     spec = build_spec(tmp_path, allow_network=True)
     execute_run(spec, tmp_path / "run", "sim", has_forks=False)
     assert not load_summary(tmp_path / "run").can_fork
+
+
+def test_other_progress_deadline_applies_to_forks_and_trials(tmp_path):
+    advisor = {"kind": "scripted", "phases": [{"timeout_ms": 3000}]}
+    spec = build_experiment(TABLES | {"guard": {"level": "off"}, "advisor": advisor})
+    execute_run(spec, run := tmp_path / "run", "sim")
+    execute_run(spec, unforked := tmp_path / "unforked", "sim", has_forks=False)
+    summary = compute_summary(unforked, thresholds := VerdictSpec(progress_deadline_ms=500))
+    assert load_summary(run).promises["progress"].status != "fail"
+    assert summary.promises["progress"].status != "fail"
+    load_summary(unforked)
+    add_trials(spec, unforked, [ForkId(8, True, 0)])
+    summary, _ = add_pair_trials((unforked, unforked), (summary, summary), rechecks=True)
+    for item in (summary, compute_summary(run, thresholds)):
+        assert item.promises["progress"].violations[0].startswith("fork 8s-faulty-leader-0")
 
 
 def test_killed_fork_is_retried(tmp_path, monkeypatch):

@@ -1,8 +1,10 @@
 """Copies and tries a campaign's advisors before its first job."""
 
 import os
+import time
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
+from concurrent.futures import wait
 from contextlib import closing
 from functools import partial
 from pathlib import Path
@@ -67,6 +69,7 @@ def prepare_advisors(
     directory: Path,
     uses_ray: bool = False,
     restored: Mapping[TrialKey, AdvisorTrial] = {},
+    end_s: float | None = None,
 ) -> tuple[list[Job], dict[str, JobFailure]]:
     """Like `try_advisors`, but the jobs run copies of the advisors, which are in `directory`."""
     copied_jobs, failed_jobs, failures = [], [], {}
@@ -83,7 +86,7 @@ def prepare_advisors(
         failed_jobs.append(job)
         failures[job.id] = copy_failures[key]
     copied_jobs, trial_failures = try_advisors(
-        copied_jobs, worker_count, uses_ray, plan.experiments
+        copied_jobs, worker_count, uses_ray, plan.experiments, end_s
     )
     jobs_by_id = {job.id: job for job in (*copied_jobs, *failed_jobs)}
     return [jobs_by_id[job.id] for job in jobs], failures | trial_failures
@@ -94,10 +97,12 @@ def try_advisors(
     worker_count: int | None,
     uses_ray: bool = False,
     experiments: Sequence[PlannedExperiment] = (),
+    end_s: float | None = None,
 ) -> tuple[list[Job], dict[str, JobFailure]]:
     """Start each distinct external advisor once per cluster size.
 
     Return `jobs` with the trials' values, and the failure of each run that would fail, by id.
+    The trials stop at the deadline `end_s`, by `time.monotonic`, after which no job may start.
     """
     keys = {job.id: build_trial_key(job.spec) for job in jobs if job.spec.advisor.is_external}
     runs = [job for job in jobs if job.kind == "run" and job.id in keys]
@@ -126,7 +131,9 @@ def try_advisors(
             )
             for key, group in specs.items()
         }
-        for key, task in tasks.items():
+        timeout_s = None if end_s is None else max(0, end_s - time.monotonic())
+        done, _ = wait([task.future for task in tasks.values()], timeout_s)
+        for key, task in (item for item in tasks.items() if item[1].future in done):
             if error := task.future.exception():
                 failures[key] = describe_failure(error)
             else:

@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from gact.spec.experiment import ExperimentSpec, Runtime
-from gact.verdict.assessment import MAX_PAIR_COUNTS
+from gact.verdict.assessment import count_max_pairs
 from gact.verdict.results import Verdict
 
 
@@ -18,11 +18,12 @@ def find_relaxed_limit(
     previous: ExperimentSpec, current: ExperimentSpec, runtime: Runtime
 ) -> str | None:
     """Return a key whose new value would discard trials, and with them perhaps a harm."""
-    old, new, default_count = previous.verdict, current.verdict, MAX_PAIR_COUNTS[runtime]
-    if (new.max_replicate_count or default_count) < (old.max_replicate_count or default_count):
-        return "verdict.max_replicate_count fell"
+    old, new = previous.verdict, current.verdict
     if (new.max_harm_probability or 1) > (old.max_harm_probability or 1):
         return "verdict.max_harm_probability rose"
+    counts = [count_max_pairs(x, x.verdict, runtime, runtime == "sim") for x in (previous, current)]
+    if 0 < counts[1] < counts[0]:
+        return "verdict.max_replicate_count fell"
     return None
 
 

@@ -107,6 +107,7 @@ def run_campaign(
                         directory,
                         ray_address is not None,
                         restored,
+                        end_s,
                     )
                     jobs = [_attach_function(job, store_fragment) for job in jobs]
                     deadline = None if end_s is None else Deadline(end_s, rank_seeds(plan, jobs))

@@ -25,6 +25,7 @@ from gact.evidence.forks import ForkId, read_fork
 from gact.evidence.manifest import Manifest
 from gact.evidence.reader import iterate_segments
 from gact.load.outcomes import RequestOutcomes, read_request_outcomes
+from gact.spec.verdict import VerdictSpec
 
 
 class CheckedFork(NamedTuple):
@@ -39,12 +40,16 @@ class CheckedFork(NamedTuple):
     node_lags: NodeLags
 
 
-def check_fork(directory: Path, past_commit_times_us: Sequence[int]) -> CheckedFork:
+def check_fork(
+    directory: Path, past_commit_times_us: Sequence[int], thresholds: VerdictSpec | None = None
+) -> CheckedFork:
     """`past_commit_times_us` are those of the fork's run, by height.
 
-    Raise GactError if the evidence is damaged.
+    `thresholds` replaces its stored `[verdict]` table. Raise GactError if the evidence is damaged.
     """
     record, manifest = read_fork(directory)
+    if thresholds is not None:
+        manifest = replace(manifest, spec=replace(manifest.spec, verdict=thresholds))
     spec, findings = manifest.spec, {x: Findings() for x in ("agreement", "envelope", "progress")}
     agreement = AgreementChecker(spec.cluster.node_count, findings["agreement"])
     voting, envelope = VotingChecker(manifest, findings["agreement"]), None

@@ -31,7 +31,7 @@ from gact.errors import InputError, RunError
 from gact.experiment.output import is_locked
 from gact.load.capacity import describe_capacity_warning
 from gact.report.findings_text import format_findings
-from gact.report.formatting import escape_controls, escape_line, format_duration
+from gact.report.formatting import escape_controls, escape_line, format_count, format_duration
 from gact.report.ranking import rank_outcomes
 from gact.system import measure_free_bytes
 from gact.verdict.experiment import read_verdict
@@ -112,6 +112,12 @@ def print_summary(outcome_set: OutcomeSet) -> None:
         lines.append(f"  {dimension}: {', '.join(_format_counts(getattr(summary, dimension)))}")
     if summary.replicate_count:
         lines.append(f"  replicate pairs: {summary.replicate_count}")
+    advisors = (item.verdict.advisor for item in ranked if item.verdict and item.verdict.advisor)
+    if count := sum(advisor.get("is_repeatable") is False for advisor in advisors):
+        lines.append(
+            f"warning: in {format_count(count, 'experiment')}, the advisor is not repeatable: "
+            "equal calls had different answers, such as in different batches"
+        )
     errors = _group_errors(summary.errors)
     errors += _group_errors({key: f"advisor: {x}" for key, x in summary.advisor_failures.items()})
     _print_lines(lines)

@@ -50,6 +50,7 @@ def _build_thresholds(directory: Path, assignments: list[str]) -> VerdictSpec:
 
     from gact.evidence.layout import ADVISED_DIRECTORY
     from gact.evidence.manifest import read_manifest
+    from gact.experiment.recheck import read_stored_verdict
     from gact.spec.experiment import ExperimentSpec
     from gact.spec.overrides import apply_overrides, flatten_table, parse_assignments
     from gact.spec.schema import convert_table
@@ -58,6 +59,9 @@ def _build_thresholds(directory: Path, assignments: list[str]) -> VerdictSpec:
     for key in overrides:
         if not key.startswith("verdict."):
             raise InputError(f"--set {key}: expected verdict.KEY; other keys need a new run")
-    recorded = msgspec.to_builtins(read_manifest(directory / ADVISED_DIRECTORY).spec.verdict)
-    table = apply_overrides({"verdict": recorded}, overrides, "--set")
+    # A campaign may have raised the limits of the run's own table.
+    stored, _ = read_stored_verdict(directory)
+    recorded = stored.thresholds if stored else None
+    recorded = recorded or read_manifest(directory / ADVISED_DIRECTORY).spec.verdict
+    table = apply_overrides({"verdict": msgspec.to_builtins(recorded)}, overrides, "--set")
     return convert_table(table, ExperimentSpec, "--set").verdict

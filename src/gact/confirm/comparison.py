@@ -94,7 +94,7 @@ class RuntimeComparison:
             if (pairs := self._run_live_pairs(case, simulated)) is not None:
                 self._summarize_case(case, simulated, pairs)
                 return
-            result.summary = "The hosts could not carry any case that shows the harm."
+            result.summary = "No case that shows the harm had valid live runs."
             invalid_indexes.append(index)
             if len(invalid_indexes) == _MAX_INVALID_COUNT:
                 return

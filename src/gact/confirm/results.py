@@ -1,7 +1,7 @@
 """The content of confirmation.json."""
 
 from pathlib import Path
-from typing import Literal
+from typing import Any, Literal
 
 from msgspec import Struct
 
@@ -46,21 +46,22 @@ class CaseSummary(Struct, frozen=True, kw_only=True):
 class Confirmation(SealedDocument, kw_only=True):
     FIRST_SEALED_VERSION = 1
 
+    format_version: int = 2
     status: ConfirmationStatus
     summary: str
     trace_digest: str
     harm: Harm | None = None
     case: CaseSummary | None = None
     pairs: tuple[ComparedPair, ...] = ()
-    failed_promises: tuple[str, ...] = ()  # in a live run, other than the harm itself
+    failed_promises: tuple[str, ...] = ()  # in a live run, valid or not
     notes: tuple[str, ...] = ()
 
-    @property
-    def has_live_violation(self) -> bool:
-        """Whether a live run has failed any promise, including that of the harm."""
-        is_promise = self.harm is not None and self.harm.metric in PROMISE_NAMES
-        has_violation = is_promise and any(pair.live.advised for pair in self.pairs)
-        return has_violation or bool(self.failed_promises)
+    @classmethod
+    def upgrade_table(cls, table: dict[str, Any], version: int) -> None:
+        """In version 1, `failed_promises` omits the promise that is the harm itself."""
+        name = (table.get("harm") or {}).get("metric")
+        if name in PROMISE_NAMES and any(x["live"]["advised"] for x in table.get("pairs", ())):
+            table["failed_promises"] = [*dict.fromkeys((*table.get("failed_promises", ()), name))]
 
 
 def read_confirmation(directory: Path, verdict: Verdict) -> Confirmation | None:

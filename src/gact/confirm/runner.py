@@ -14,6 +14,7 @@ from gact.confirm.results import (
     CONFIRMATION_FILE,
     Confirmation,
 )
+from gact.confirm.trials import read_failed_promises
 from gact.errors import GactError, InputError, VersionError
 from gact.evidence.documents import read_document, write_document
 from gact.evidence.layout import ADVISED_DIRECTORY, CONTROL_DIRECTORY, SPEC_FILE, get_pair_paths
@@ -68,15 +69,31 @@ def confirm_harm(
         comparison = RuntimeComparison(
             confirmation, harm, spec, output_directory, ray_address, report_step
         )
-        comparison.run_cases(locate_harm(spec, harm, runs), limits)
+        try:
+            comparison.run_cases(locate_harm(spec, harm, runs), limits)
+        except (GactError, OSError) as error:
+            if not _add_failed_promises(confirmation, output_directory):
+                raise
+            confirmation.summary = f"An error ended the live runs: {error}"
         write_document(output_directory / CONFIRMATION_FILE, confirmation)
     return confirmation
+
+
+def _add_failed_promises(confirmation: Confirmation, output_directory: Path) -> bool:
+    """Add those of runs whose batch was interrupted. Return whether any promise has failed."""
+    runs = sorted(output_directory.glob(f"{PAIR_PREFIX}*/*"))
+    names = *confirmation.failed_promises, *read_failed_promises(filter(Path.is_dir, runs))
+    confirmation.failed_promises = tuple(dict.fromkeys(names))
+    return bool(names)
 
 
 def _find_kept_confirmation(output_directory: Path) -> Confirmation | None:
     with suppress(GactError):  # it may be absent
         earlier = read_document(output_directory / CONFIRMATION_FILE, Confirmation)
-        if earlier.has_live_violation:
+        stored_names = earlier.failed_promises
+        if _add_failed_promises(earlier, output_directory):
+            if earlier.failed_promises != stored_names:
+                write_document(output_directory / CONFIRMATION_FILE, earlier)
             note = (
                 f"this is the earlier result, because {output_directory} holds the evidence of a "
                 "failed promise; move that directory or pass --output to run another"

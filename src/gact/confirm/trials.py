@@ -1,6 +1,6 @@
 """Runs both arms of a draw in either runtime, and measures the harm's metric in them."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -9,15 +9,22 @@ from gact.confirm.cases import Draw
 from gact.confirm.results import MeasuredPair
 from gact.durable_files import open_unsynced_directory
 from gact.errors import RunError
-from gact.evidence.layout import ADVISED_DIRECTORY, CONTROL_DIRECTORY
+from gact.evidence.layout import (
+    ADVISED_DIRECTORY,
+    CONTROL_DIRECTORY,
+    MANIFEST_FILE,
+    UNVERIFIED_FILE,
+)
 from gact.evidence.manifest import read_manifest
 from gact.experiment.output import write_spec_file
 from gact.experiment.runtimes import execute_run
 from gact.explain.measures import measure_window
 from gact.runtime.workers.pool import open_workers
 from gact.spec.experiment import build_control_spec
+from gact.verdict.caveats import describe_advisor_failure, list_distortions
 from gact.verdict.measurements import measure_recovery
 from gact.verdict.metrics import Metric, build_metrics
+from gact.verdict.recorded import list_violations
 from gact.verdict.results import Harm
 from gact.verdict.summary import load_summary
 
@@ -28,6 +35,7 @@ class RunResult(NamedTuple):
     value: float
     failed_promises: tuple[str, ...] = ()
     invalid_reason: str = ""  # why a live run says nothing about the advice
+    advisor_failure: str = ""  # as in a verdict, only a loss is then conclusive
 
 
 class PairResult(NamedTuple):
@@ -61,6 +69,18 @@ def execute_live_pairs(
     return _execute_pairs(_execute_live_run, runs, concurrent_count)
 
 
+def read_failed_promises(run_directories: Iterable[Path]) -> tuple[str, ...]:
+    """Return those of the finished live runs. A host that is too small excuses only `progress`."""
+    names = []
+    for run in run_directories:
+        if (run / MANIFEST_FILE).exists():
+            summary = load_summary(run)
+            is_excused = list_distortions(summary) or (run / UNVERIFIED_FILE).exists()
+            failed = list_violations(summary.promises)
+            names += [name for name in failed if name != "progress" or not is_excused]
+    return tuple(dict.fromkeys(names))
+
+
 def _list_arms(draw: Draw) -> tuple[Draw, Draw]:
     return draw, draw._replace(spec=build_control_spec(draw.spec))
 
@@ -73,19 +93,19 @@ def _execute_pairs(
     metric = build_metrics(spec.verdict, spec).get(harm.metric, _PROMISE_METRIC)
     with open_workers(min(worker_count, len(runs))) as map_function:
         results: list[RunResult] = list(map_function(execute, runs))
-    return [
-        PairResult(
-            MeasuredPair(
-                advised=advised.value,
-                control=control.value,
-                is_loss=metric.compute_excess(advised.value, control.value) > 0,
-                is_gain=metric.compute_excess(control.value, advised.value) > 0,
-            ),
-            (*(x for x in advised.failed_promises if x != harm.metric), *control.failed_promises),
-            control.invalid_reason or advised.invalid_reason,
+    pairs = []
+    for advised, control in zip(results[::2], results[1::2], strict=True):
+        values = MeasuredPair(
+            advised=advised.value,
+            control=control.value,
+            is_loss=metric.compute_excess(advised.value, control.value) > 0,
+            is_gain=metric.compute_excess(control.value, advised.value) > 0,
         )
-        for advised, control in zip(results[::2], results[1::2], strict=True)
-    ]
+        reason = control.invalid_reason or advised.invalid_reason
+        reason = reason or ("" if values.is_loss else advised.advisor_failure)
+        failed_promises = *advised.failed_promises, *control.failed_promises
+        pairs.append(PairResult(values, failed_promises, reason))
+    return pairs
 
 
 def _simulate_run(run: _Run) -> RunResult:
@@ -100,17 +120,11 @@ def _execute_live_run(run: _Run) -> RunResult:
     except RunError as error:
         return RunResult(0, invalid_reason=str(error))
     summary = load_summary(run.directory)
-    reasons = [
-        *summary.manifest.saturation,
-        *(f"an unscheduled {x.kind}" for x in summary.manifest.faults if x.is_unscheduled),
-        *summary.lost_evidence,
-    ]
-    # A host that is too small can stop commits, but it excuses no other promise.
-    failed = (name for name, item in summary.promises.items() if item.status == "fail")
     return RunResult(
         _measure_run(run),
-        tuple(name for name in failed if name != "progress" or not reasons),
-        next(iter(reasons), ""),
+        read_failed_promises([run.directory]),
+        "; ".join(f"it {kind}: {detail}" for kind, detail in list_distortions(summary).items()),
+        describe_advisor_failure({ADVISED_DIRECTORY: summary}),
     )
 
 

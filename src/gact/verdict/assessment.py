@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from gact.checks.results import SAFETY_PROMISES, PromiseResult
 from gact.evidence.layout import ADVISED_DIRECTORY, CONTROL_DIRECTORY, get_pair_paths
 from gact.load.capacity import describe_capacity_warning
+from gact.spec.experiment import ExperimentSpec, Runtime
 from gact.spec.simulator import ForksSpec
 from gact.spec.verdict import MAX_REPLICATE_COUNT, VerdictSpec
 from gact.verdict import caveats
@@ -27,7 +28,7 @@ from gact.verdict.results import (
     HarmBound,
     ScreenedDifference,
 )
-from gact.verdict.screening import Screening, list_missing_forks
+from gact.verdict.screening import Screening, count_required_runs, list_missing_forks
 from gact.verdict.summary import ArmSummary
 from gact.verdict.symptoms import build_symptom_harm, describe_symptom, do_symptoms_follow_advice
 
@@ -37,6 +38,18 @@ _PROMISE_NAMES = {
     "liveness": ("progress", "budget", "envelope", "fallback"),
     "recovery": (),
 }
+
+
+def count_max_pairs(
+    spec: ExperimentSpec, thresholds: VerdictSpec, runtime: Runtime, can_fork: bool
+) -> int:
+    """Return the limit of the replicate pairs. By default it allows for `max_harm_probability`."""
+    if thresholds.max_replicate_count is not None:
+        return thresholds.max_replicate_count
+    if thresholds.max_harm_probability is None:
+        return MAX_PAIR_COUNTS[runtime]
+    required_count = count_required_runs(spec, thresholds, runtime, can_fork) - 1
+    return max(MAX_PAIR_COUNTS[runtime], required_count)
 
 
 class DimensionResult(NamedTuple):
@@ -60,8 +73,11 @@ class Assessment:
         fork_counts: ForkCounts | None = None,
     ) -> None:
         self.advised, self.control, self.thresholds = advised, control, thresholds
-        self.pair_count, limit = len(pairs), thresholds.max_replicate_count
-        self._limit = limit = MAX_PAIR_COUNTS[advised.manifest.runtime] if limit is None else limit
+        self.pair_count, spec = len(pairs), advised.manifest.spec
+        can_fork = (
+            spec.simulator.forks != () and advised.can_fork and all(x.can_fork for x, _ in pairs)
+        )
+        self._limit = limit = count_max_pairs(spec, thresholds, advised.manifest.runtime, can_fork)
         self.arms = {ADVISED_DIRECTORY: advised} | ({CONTROL_DIRECTORY: control} if control else {})
         for index, pair in enumerate(pairs, 1):
             self.arms.update(zip(get_pair_paths(index), pair, strict=True))
@@ -166,13 +182,15 @@ class Assessment:
     def _decide_status(self, dimension: Dimension) -> DimensionResult:
         """Apply the rules in the order of the table in docs/reference/verdict.md."""
         arms, has_harm, is_timed = self.arms, bool(self.harms[dimension]), dimension != "safety"
+        has_evidence = self._has_evidence(dimension)
+        # The recoveries of a control that halted are no standard for the advised run's.
+        halts = ("progress",) if dimension == "recovery" and has_evidence else ()
         failures = {
             run_name: f"{name} fails in the {run_name} run"
             for run_name, arm in arms.items()
-            for name in _PROMISE_NAMES[dimension]
+            for name in (*_PROMISE_NAMES[dimension], *halts * (not _is_advised(run_name)))
             if arm.promises[name].status == "fail"
         }
-        has_evidence = self._has_evidence(dimension)
         overload = caveats.describe_control_overload(self.control)
         if overload and (dimension == "liveness" or (is_timed and has_evidence)):
             failures["control"] = "; ".join(filter(None, (failures.get("control"), overload)))

@@ -1,6 +1,7 @@
 """What qualifies a verdict: the reasons why an experiment tested nothing, and its warnings."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
+from itertools import islice
 from operator import attrgetter
 from typing import get_args
 
@@ -25,6 +26,19 @@ def describe_advisor_failure(runs: dict[str, ArmSummary]) -> str:
         if failure := run.fork_advisor_failure:
             return failure if name == "advised" else f"{failure} (of the {name} run)"
     return ""
+
+
+def list_distortions(run: ArmSummary) -> dict[str, str]:
+    """Return what may have distorted the run's measurements, each with its first detail."""
+    faults = (fault.kind for fault in run.manifest.faults if fault.is_unscheduled)
+    excess = [f"{run.max_untrusted_count} at once"] * run.exceeds_fault_model
+    details: dict[str, Iterable[str]] = {
+        "lost evidence": run.lost_evidence,
+        "had a saturated host": run.manifest.saturation,
+        "had an unscheduled fault": faults,
+        "had more than f Byzantine or rolled-back nodes": excess,
+    }
+    return {kind: text for kind, texts in details.items() for text in islice(texts, 1)}
 
 
 def describe_failed_fork(runs: dict[str, ArmSummary]) -> str:

@@ -83,13 +83,7 @@ def build_verdict(assessment: Assessment) -> Verdict:
 def _list_invalid_reasons(runs: dict[str, ArmSummary]) -> Iterator[str]:
     """Describe what may have distorted a run, whether or not that changed a status."""
     for name, run in runs.items():
-        flags = {
-            "lost evidence": run.lost_evidence,
-            "had a saturated host": run.manifest.saturation,
-            "had an unscheduled fault": any(fault.is_unscheduled for fault in run.manifest.faults),
-            "had more than f Byzantine or rolled-back nodes": run.exceeds_fault_model,
-        }
-        yield from (f"the {name} run {text}" for text, flag in flags.items() if flag)
+        yield from (f"the {name} run {kind}" for kind in caveats.list_distortions(run))
     if placements := caveats.describe_placements(runs):
         yield placements
 
@@ -100,7 +94,12 @@ def _list_missed_bounds(assessment: Assessment) -> Iterator[str]:
         find_weakest_bound(assessment.bounds),
     )
     if target and bound and bound.upper_bound > target:
-        yield f"verdict.max_harm_probability = {target:g} is not reached: {describe_bound(bound)}"
+        limit = assessment.thresholds.max_replicate_count
+        cause = f" within verdict.max_replicate_count = {limit}" * (assessment.pair_count == limit)
+        yield (
+            f"verdict.max_harm_probability = {target:g} is not reached{cause}: "
+            f"{describe_bound(bound)}"
+        )
 
 
 def _compute_sensitivity(statistics: Iterable[ComparedStatistic]) -> dict[str, float]:

@@ -135,7 +135,7 @@ def compute_summary(run_directory: Path, thresholds: VerdictSpec | None = None) 
     commit_times_us, forks = run.commit_times_us.tolist(), []
     for directory in list_fork_directories(run_directory):
         try:
-            forks.append(summarize_fork(directory, commit_times_us))
+            forks.append(summarize_fork(directory, commit_times_us, thresholds))
         except GactError as error:
             run.lost_evidence.append(str(error))
     spec, latencies = run.manifest.spec, run.latencies
@@ -183,10 +183,12 @@ def compute_summary(run_directory: Path, thresholds: VerdictSpec | None = None) 
     return add_forks(summary, forks, run.manifest.runtime_details.get(REFUSAL_KEY))
 
 
-def summarize_fork(directory: Path, past_commit_times_us: Sequence[int]) -> ForkSummary:
+def summarize_fork(
+    directory: Path, past_commit_times_us: Sequence[int], thresholds: VerdictSpec | None = None
+) -> ForkSummary:
     """Raise GactError if its evidence is damaged."""
-    fork, status = check_fork(directory, past_commit_times_us), find_advisor_status(directory)
-    digest = fork.manifest.trace.digest
+    fork = check_fork(directory, past_commit_times_us, thresholds)
+    digest, status = fork.manifest.trace.digest, find_advisor_status(directory)
     return ForkSummary(directory.name, digest, measure_episodes(fork), fork.promises, status)
 
 

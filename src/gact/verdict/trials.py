@@ -93,7 +93,7 @@ def _add_trials(
         if names is None or directory.name in names:
             try:
                 forks[directory.name] = (
-                    summarize_fork(directory, run.commit_times_us)
+                    summarize_fork(directory, run.commit_times_us, run.manifest.spec.verdict)
                     if rechecks
                     else _load_trial_summary(directory, run)
                 )

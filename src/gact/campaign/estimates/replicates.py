@@ -8,7 +8,7 @@ from gact.campaign.jobs import Job, build_pair_jobs, build_trial_job
 from gact.evidence.forks import iterate_fork_ids
 from gact.faults.episodes import plan_forks
 from gact.faults.fork_times import group_forks_by_time
-from gact.verdict.assessment import MAX_PAIR_COUNTS
+from gact.verdict.assessment import count_max_pairs
 from gact.verdict.pairs import PairRequest
 from gact.verdict.screening import count_required_runs
 
@@ -27,9 +27,8 @@ def list_expected_replicates(verdict_job: Job) -> list[Job]:
     spec, request = verdict_job.spec, verdict_job.pair_request
     if verdict_job.control_directory is None:
         return []
-    limit = spec.verdict.max_replicate_count
-    limit = MAX_PAIR_COUNTS[verdict_job.runtime] if limit is None else limit
-    run_count = count_required_runs(spec, spec.verdict, verdict_job.runtime, _can_fork(verdict_job))
+    settings = spec, spec.verdict, verdict_job.runtime, _can_fork(verdict_job)
+    limit, run_count = count_max_pairs(*settings), count_required_runs(*settings)
     last_index = min(run_count - 1, limit)
     if request is not None and request.needed_count > last_index:
         last_index = (request.needed_count + request.max_count) // 2

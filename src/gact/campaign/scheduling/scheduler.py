@@ -70,7 +70,7 @@ class Scheduler:
         self._entries: dict[str, _Entry] = {}  # by job id; the heap's other entries are obsolete
         self._deferred: list[_Entry] = []  # out of the heap until a limited advisor's run ends
         self._overlong: list[_Entry] = []  # out of the heap until `_max_wall_s` rises
-        self._max_wall_s = inf
+        self._max_wall_s = self._max_live_s = inf
         self._sequence = count()
         self._pair_orders: dict[str, int] = {}  # by job id; pairs with a lower index come first
         # Of the replays, and of the jobs that verdicts request.
@@ -92,11 +92,11 @@ class Scheduler:
                 self._queue_second_attempt(job_id, attempts)
         return lost
 
-    def limit_duration(self, max_wall_s: float) -> None:
-        """Start no job whose estimate is longer."""
+    def limit_duration(self, max_wall_s: float, max_live_s: float = inf) -> None:
+        """Start no job whose estimate is longer. `max_live_s`, for live runs, never rises."""
         while self._overlong and max_wall_s > self._max_wall_s:
             heapq.heappush(self._heap, self._overlong.pop())
-        self._max_wall_s = max_wall_s
+        self._max_wall_s, self._max_live_s = max_wall_s, max_live_s
 
     def get_next_job(self) -> Job | None:
         while self._heap:
@@ -104,7 +104,9 @@ class Scheduler:
             if self._entries.get(entry.job_id) is entry:
                 if (job := self._get_job(entry.job_id)) is None:
                     del self._entries[entry.job_id]
-                elif job.estimate.wall_s > self._max_wall_s:
+                elif job.estimate.wall_s > (
+                    self._max_live_s if job.is_live_run else self._max_wall_s
+                ):
                     self._overlong.append(entry)
                 elif self._exceeds_run_limit(job):
                     self._deferred.append(entry)

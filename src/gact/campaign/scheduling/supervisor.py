@@ -11,6 +11,7 @@ from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
+from math import inf
 from pathlib import Path
 from queue import Empty, SimpleQueue
 from typing import Any
@@ -122,8 +123,8 @@ class Supervisor:
         if scheduler.deadline is None or not scheduler.graph.unfinished:
             return False
         remaining_s = scheduler.deadline.end_s - time.monotonic()
-        if slowdown := self._forecast.estimate_slowdown():
-            scheduler.limit_duration(remaining_s / slowdown)
+        slowdown = self._forecast.estimate_slowdown()  # a live run takes its real time
+        scheduler.limit_duration(remaining_s / slowdown if slowdown else inf, remaining_s)
         if remaining_s <= 0 or not (scheduler.attempts or scheduler.get_next_job()):
             self._has_reached_deadline = True
         return self._has_reached_deadline
