@@ -14,9 +14,10 @@ from gact.evidence.entries import (
     RecordedOutcome,
     SentVote,
 )
-from gact.evidence.forks import read_forks
+from gact.evidence.forks import ForkId, read_forks
 from gact.evidence.integrity import list_run_mismatches
 from gact.evidence.manifest import read_manifest
+from gact.experiment.trials import add_trials
 from gact.faults.episodes import list_episodes, plan_forks, sample_episodes
 from gact.runtime.replay.experiment import replay_run
 from gact.runtime.sim import forks
@@ -24,7 +25,8 @@ from gact.runtime.sim.experiment import run_sim
 from gact.spec.experiment import build_control_spec
 from gact.spec.loading import build_experiment
 from gact.spec.simulator import ForksSpec
-from gact.verdict.summary import compute_summary
+from gact.verdict.assessment import assess_arms
+from gact.verdict.summary import compute_summary, load_summary
 from tests.trace.builders import read_records, update_manifest, write_records
 
 TABLES = {
@@ -180,11 +182,16 @@ def test_second_vote_and_illegal_hint_in_a_fork_fail_its_run(directory, tmp_path
     assert "timeout_ms is outside" in promises["envelope"].violations[0]
 
 
-def test_failure_of_a_fork_fails_its_run(tmp_path, monkeypatch):
+def test_failure_of_a_fork_is_recorded_and_fails_its_trial(tmp_path, monkeypatch):
     monkeypatch.setattr(forks, "run_fork_episode", lambda *_: 1 / 0)
+    run_sim(SPEC, tmp_path, None, ONE_FORK)
+    summary = load_summary(tmp_path)
+    assert "ZeroDivisionError" in summary.failed_forks["6s-0"] and not read_forks(tmp_path)
+    control = replace(summary, failed_forks={})
+    result = assess_arms(summary, control, [], SPEC.verdict).results["safety"]
+    assert result.status == "inconclusive" and "ZeroDivisionError" in result.reason
     with pytest.raises(RunError, match="ZeroDivisionError"):
-        run_sim(SPEC, tmp_path, None, ONE_FORK)
-    assert not (tmp_path / "manifest.json").exists()
+        add_trials(SPEC, tmp_path, [ForkId(6, False, 0)])
 
 
 def test_fork_after_the_load_is_refused(tmp_path):
