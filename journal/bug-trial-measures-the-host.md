@@ -23,9 +23,11 @@ specifications; the stored latency differed. With twelve spinning processes on i
   core itself. A Python worker now also reports its wall time minus its own wait. The larger value counts, so a false report can only
   make its advisor look slower. Commands keep the lower bound.
 - A campaign's trial that fails is repeated with another experiment: the last, and then one per distinct context, eight at most.
+- A trial whose advisor is killed is repeated, as a run is. It would otherwise store the times of too few calls.
 - The trials keep to `max_concurrent_run_count`.
 
 **Tests.** In `tests/experiment/test_advisor_trials.py`: `test_trial_omits_waits_for_a_core`, `test_trial_omits_warm_up_calls`,
+`test_trial_whose_advisor_is_killed_is_repeated`, `test_trials_keep_to_the_run_limit`,
 `test_failure_in_one_experiment_does_not_reach_the_trial_of_another` and `test_reported_time_counts_if_the_caller_saw_no_wait`.
 
 **Cost.** A slow model's trial has eight calls instead of four, and a replica repeats each slow one. A quick model's trial always simulates

@@ -314,6 +314,17 @@ def test_trial_omits_warm_up_calls(tmp_path, table):
     assert read_advisor(tmp_path / "run").latency.list_percentiles_ms() == [1, 1, 1]
 
 
+KILLED_MODEL = """
+import os, time, gact
+
+class Model(gact.Advisor):
+    def advise(self, observation):
+        time.sleep(0.115)
+
+if not os.path.exists(path := os.environ["SERVER_TOKEN"]):
+    open(path, "w").close()
+    Model.METHOD = lambda *_: os.kill(os.getpid(), 9)
+"""
 LOCKING_MODEL = """
 import fcntl, os, time, gact
 
@@ -362,6 +373,15 @@ def test_trials_keep_to_the_run_limit(tmp_path, table, monkeypatch):
     campaign = {"runtime": "sim", "set": table, "experiments": experiments}
     (tmp_path / "campaign.toml").write_text(tomli_w.dumps(campaign))
     assert not try_advisors(build_jobs(gact.load_campaign(tmp_path / "campaign.toml")), 2)[1]
+
+
+@pytest.mark.parametrize("method", ["setup", "advise"])
+def test_trial_whose_advisor_is_killed_is_repeated(tmp_path, table, monkeypatch, method):
+    (tmp_path / "model.py").write_text(KILLED_MODEL.replace("METHOD", method))
+    monkeypatch.setenv("SERVER_TOKEN", str(tmp_path / "killed"))
+    table["advisor"] |= {"sandbox": False}
+    trial = advisor_trials.run_trial(build_experiment(table, "test", tmp_path), True)
+    assert (tmp_path / "killed").exists() and trial.latency.p50_ms == 119
 
 
 def test_reported_time_counts_if_the_caller_saw_no_wait():

@@ -6,6 +6,7 @@ journal/advisor-latency.md has the reasons for the sample size and the grid.
 
 from collections.abc import Iterator, Sequence
 from contextlib import closing
+from functools import partial
 from itertools import islice
 from math import floor, inf, log2
 from pathlib import Path
@@ -22,7 +23,12 @@ from gact.advisors.hosting.trial import open_trial_directory
 from gact.advisors.status import AdvisorStartError
 from gact.crypto.hashing import hash_fields
 from gact.errors import GactError, RunError
-from gact.evidence.advisor_status import ADVISOR_DIRECTORY, STATUS_FILE, AdvisorStatus
+from gact.evidence.advisor_status import (
+    ADVISOR_DIRECTORY,
+    STATUS_FILE,
+    AdvisorStatus,
+    find_advisor_status,
+)
 from gact.evidence.documents import read_document
 from gact.evidence.layout import ADVISED_DIRECTORY
 from gact.evidence.manifest import read_manifest
@@ -104,25 +110,51 @@ def reject_queued_run(spec: ExperimentSpec, run_directory: Path, lone_ms: float)
 def run_trial(
     spec: ExperimentSpec, measures_latency: bool, default_batch_size: int = 1
 ) -> AdvisorTrial:
-    """Raise GactError if the advisor does not start. A later failure shows in the real runs."""
+    """Raise GactError if the advisor does not start. A later failure shows in the real runs.
+
+    A trial whose advisor is killed is repeated.
+    """
+    from gact.runtime.sim.forks import MAX_ATTEMPT_COUNT
+
     require_consent(spec.plugins)
     spec = replace(spec, advisor=replace(spec.advisor, latency=LatencySpec()))
+    attempt_trial = partial(_attempt_trial, spec, measures_latency, default_batch_size)
+    for _ in range(MAX_ATTEMPT_COUNT - 1):
+        with open_trial_directory() as directory:
+            try:
+                trial = attempt_trial(directory)
+                if not _is_killed(directory):
+                    return trial
+            except RunError:
+                if not _is_killed(directory):
+                    raise
     with open_trial_directory() as directory:
-        advisor = open_sim_advisor(spec, build_cluster_config(spec), directory)
-        assert advisor is not None and advisor.source.process is not None
-        session, status = advisor.source.process.session, advisor.source.process.status
-        times_s = advisor.source.process.collect_own_times(_get_material_ms(spec) / 1000)
-        with closing(advisor):
-            trial = AdvisorTrial(session.measure_memory_bytes(), status.version)
-            if isinstance(session, BatchSession):
-                session.samples = []
-            if measures_latency or isinstance(session, BatchSession):
-                _simulate_first_rounds(spec, directory, advisor, status, times_s)
-            trial = replace(trial, has_failed=status.state != "ok")
-            if isinstance(session, BatchSession):
-                is_quick = min(times_s, default=inf) < _MIN_BATCHED_CALL_S
-                size = spec.advisor.max_batch_size or (1 if is_quick else default_batch_size)
-                trial = _test_batches(trial, session, status, size)
+        return attempt_trial(directory)
+
+
+def _is_killed(directory: Path) -> bool:
+    status = find_advisor_status(directory)
+    return status is not None and status.is_killed
+
+
+def _attempt_trial(
+    spec: ExperimentSpec, measures_latency: bool, default_batch_size: int, directory: Path
+) -> AdvisorTrial:
+    advisor = open_sim_advisor(spec, build_cluster_config(spec), directory)
+    assert advisor is not None and advisor.source.process is not None
+    session, status = advisor.source.process.session, advisor.source.process.status
+    times_s = advisor.source.process.collect_own_times(_get_material_ms(spec) / 1000)
+    with closing(advisor):
+        trial = AdvisorTrial(session.measure_memory_bytes(), status.version)
+        if isinstance(session, BatchSession):
+            session.samples = []
+        if measures_latency or isinstance(session, BatchSession):
+            _simulate_first_rounds(spec, directory, advisor, status, times_s)
+        trial = replace(trial, has_failed=status.state != "ok")
+        if isinstance(session, BatchSession):
+            is_quick = min(times_s, default=inf) < _MIN_BATCHED_CALL_S
+            size = spec.advisor.max_batch_size or (1 if is_quick else default_batch_size)
+            trial = _test_batches(trial, session, status, size)
     times_ms = [1000 * time_s for time_s in times_s]
     return replace(trial, latency=summarize_latency(spec, times_ms) if measures_latency else None)
 
