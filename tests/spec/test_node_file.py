@@ -34,6 +34,9 @@ def load_file(tmp_path):
         "Validators\n\n" + NODES.replace("\n", "\r\n").upper(),
         NODES.replace(",", ";").replace(".", ","),
         HEADER + "".join(reversed(ROWS)),
+        HEADER + "".join(row.replace(",", ".0,", 1) for row in reversed(ROWS)),
+        HEADER + "".join(row.replace(",", ".000e+00,", 1) for row in reversed(ROWS)),
+        HEADER + ",,,,\n".join(ROWS),
         HEADER + "".join(f"validator-{row}" for row in ROWS),
         "Host,Region,Bandwidth (Mbit/s),Ingress Mbps,CPU factor\n" + "".join(ROWS),
     ],
@@ -46,6 +49,22 @@ def test_file_describes_each_node_and_is_embedded(load_file, content):
     links = [astuple(link) for link in spec.list_address_links()[:6]]
     assert links == [(300, 300), (2500, inf), (1000, inf), (10_000, inf), (50, inf), (2500, inf)]
     assert [node.cpu_time_factor for node in spec.list_node_hardware()] == [2.5, 1, 1, 0.5, 1]
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        "\ncpu_time_factor\n1\n# a comment\n-\n1\n2\n\n\n",
+        ",\nbandwidth_mbit_per_s,cpu_time_factor\n5,1\n\n-,\n5,\n,2\n\n",
+    ],
+)
+def test_lines_that_cannot_be_nodes_are_skipped(load_file, content):
+    assert [node.cpu_time_factor for node in load_file(content).list_node_hardware()] == [
+        1,
+        1,
+        1,
+        2,
+    ]
 
 
 def test_overrides_replace_the_values_of_the_file(load_file):
@@ -65,6 +84,10 @@ def test_overrides_replace_the_values_of_the_file(load_file):
         (NODES.replace("europe", ""), {}, "row 3, column 2: .* expected a region"),
         (NODES.replace("4,asia", "5,asia"), {}, "row 6, column 1: .* id from 0 to 4 once"),
         (NODES.replace("4,asia", "3,asia"), {}, "row 6, column 1: .* id from 0 to 4 once"),
+        (HEADER + "".join(x.replace(",", ".5,", 1) for x in ROWS), {}, "row 2, .* id from 0"),
+        ("bandwidth_mbit_per_s,cpu_time_factor\n5,1\n,\n5,\n5,1\n5,1\n", {}, "row 3: .* empty row"),
+        ("bandwidth_mbit_per_s,cpu_time_factor\n" + "5,1\n" * 4 + ",\n", {}, "row 6: .* empty row"),
+        ("cpu_time_factor\n1\n\n1\n1\n2\n", {}, "row 3: .* empty row"),
         (NODES.replace(",50,", ",0,"), {}, "row 6, column 3: .* at least 0.001"),
         (NODES.replace(",50,", ",fast,"), {}, "row 6, column 3: found 'fast'"),
         (NODES.replace("h_mbit", "h_gbit"), {}, "expected the name 'bandwidth_mbit_per_s'"),

@@ -30,6 +30,7 @@ _ID_WORDS = ({"node"}, {"id"}, {"node", "id"})
 _PROPERTY_WORD = re.compile(
     r"[kmg]i?b(its?|ytes?|ps)?|bps|bits?|bw|(up|down)(link|load)|speed|factor"
 )
+_NUMERIC_ID = re.compile(r"[+-]?\d+([.,]\d*)?([eE][+-]?\d+)?")  # a data frame writes 3 as 3.0
 _MEGABYTES = re.compile(r"MB(?!(?i:it))")
 _SYNONYMOUS_WORDS = {"mbps": {"mbit", "s"}, "factor": {"time", "factor"}, "per": set[str]()}
 
@@ -39,6 +40,8 @@ def read_node_table(table: Table) -> tuple[NodeTable, str]:
     indexes = _find_columns(table)
     groups = ([index] for index in indexes.values())
     blocks = table.read_blocks(*groups, max_row_count=MAX_NODE_COUNT)
+    if all(index in map(indexes.get, _RANGES) for index in table.names):
+        _reject_empty_rows(table, blocks[0].row_numbers[-1])
     columns = {
         key: _parse_column(key, block, table.delimiter)
         for key, block in zip(indexes, blocks, strict=True)
@@ -48,6 +51,20 @@ def read_node_table(table: Table) -> tuple[NodeTable, str]:
         key: tuple(items[row] for row in rows) for key, items in columns.items()
     }
     return NodeTable(**values), f"{', '.join(columns)} of {len(rows):,} nodes"
+
+
+def _reject_empty_rows(table: Table, last_row_number: int) -> None:
+    """If every column may be empty, an empty row is either a node with defaults or a separator."""
+    width = len(table.first.cells)
+    for number, cells in table.empty_rows:
+        # A blank line is a row only of one column, and not at the end of the file.
+        is_row = len(cells) == width or (width == 1 and number < last_row_number)
+        if is_row and number > table.first.number:
+            raise DataError(
+                'found an empty row; expected "-" in a node with only defaults, no such row, or a '
+                "column `node`",
+                number,
+            )
 
 
 def _list_canonical_words(name: str) -> set[str]:
@@ -96,11 +113,12 @@ def _parse_column(key: str, block: Block, delimiter: str) -> Any:
 def _order_rows(block: Block) -> list[int]:
     """Return each node's row. Names that are no numbers leave the nodes in the file's order."""
     count = len(block.cells)
-    if not any(map(str.isdecimal, block.cells)):
+    if not any(map(_NUMERIC_ID.fullmatch, block.cells)):
         return list(range(count))
     rows: dict[int, int] = {}
     for row, cell in enumerate(block.cells):
-        is_id = cell.isdecimal() and len(cell) < 10 and int(cell) < count
-        if not is_id or rows.setdefault(int(cell), row) != row:
+        node = float(cell.replace(",", ".")) if _NUMERIC_ID.fullmatch(cell) else -1.0
+        is_id = node.is_integer() and 0 <= node < count
+        if not is_id or rows.setdefault(int(node), row) != row:
             raise block.build_error(row, f"expected each node id from 0 to {count - 1} once")
     return [rows[node] for node in range(count)]

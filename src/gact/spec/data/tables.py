@@ -2,9 +2,9 @@
 
 import csv
 import re
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from io import TextIOBase
-from itertools import chain, dropwhile, islice
+from itertools import chain, dropwhile, islice, tee
 from typing import NamedTuple
 
 from gact.spec.data.cells import Block, DataError, is_number, is_value
@@ -15,6 +15,7 @@ MAX_ROW_COUNT = 10_000_000
 MAX_TEXT_LENGTH = 2 << 30
 MAX_LINE_LENGTH = 1 << 17
 _SAMPLE_ROW_COUNT = 200
+_MAX_EMPTY_ROW_COUNT = 10_000
 _ACCESS_LOG_LINE = re.compile(r'(?:\S+ ){3,4}\[(\d\d/\w{3}/\d{4}:\d\d:\d\d:\d\d [+-]\d{4})\] "')
 _COMMENT = re.compile(r"sep=|#(?!N/A|[A-Z/0]+[!?]|#*[,;\t])")  # not a spreadsheet's error value
 _TOTAL_LABEL = re.compile(r"(?i)(?:(?:grand |sub-?)?totals?|sum|average) *:?")
@@ -41,7 +42,8 @@ class Table:
         lines = _iterate_lines(file)
         first_lines = list(islice(lines, _SAMPLE_ROW_COUNT))
         self.delimiter = _select_delimiter(first_lines)
-        rows = _split_rows(chain(first_lines, lines), self.delimiter)
+        self.empty_rows: list[Row] = []  # those read so far, which `rows` omits
+        rows = _split_rows(chain(first_lines, lines), self.delimiter, self._record_empty_row)
         if not (sample := list(islice(rows, _SAMPLE_ROW_COUNT))):
             raise DataError("it has no rows; expected a CSV table")
         width = max(map(_count_filled, sample))
@@ -65,6 +67,10 @@ class Table:
             for index in range(len(first.cells))
             if any(row.get_cell(index) for row in sample)
         }
+
+    def _record_empty_row(self, row: Row) -> None:
+        if len(self.empty_rows) < _MAX_EMPTY_ROW_COUNT:
+            self.empty_rows.append(row)
 
     def find_column(self, name: str, key: str) -> int:
         """Return the index of the column with that name, or with that number from 1."""
@@ -116,7 +122,9 @@ def _select_delimiter(lines: list[str]) -> str:
     return ","
 
 
-def _split_rows(lines: Iterable[str], delimiter: str) -> Iterator[Row]:
+def _split_rows(
+    lines: Iterable[str], delimiter: str, on_empty_row: Callable[[Row], None] = lambda row: None
+) -> Iterator[Row]:
     """The empty delimiter stands for an access log, of which only the times are read."""
     if not delimiter:
         for number, line in enumerate(lines, 1):
@@ -125,9 +133,10 @@ def _split_rows(lines: Iterable[str], delimiter: str) -> Iterator[Row]:
             elif line.strip():
                 raise DataError("expected a line of an access log, as in row 1", number)
         return
+    lines, original_lines = tee(lines)
     reader = csv.reader(_blank_comments(lines), delimiter=delimiter, skipinitialspace=True)
     has_values = False
-    for number, fields in enumerate(reader, 1):
+    for number, (fields, line) in enumerate(zip(reader, original_lines, strict=False), 1):
         if reader.line_num != number:
             raise DataError("a quotation mark is not closed in its row", number)
         cells = list(map(str.strip, fields))
@@ -137,6 +146,8 @@ def _split_rows(lines: Iterable[str], delimiter: str) -> Iterator[Row]:
         if label and not is_total:
             has_values = has_values or any(map(is_value, cells))
             yield Row(number, cells)
+        elif not (label or _COMMENT.match(line)):
+            on_empty_row(Row(number, cells))
 
 
 def _count_filled(row: Row) -> int:
