@@ -178,6 +178,12 @@ def test_harm_at_another_node_count_is_a_regression(build_nights):
     assert descriptions == ["liveness went from unharmed to harmed with 7 nodes"]
 
 
+def test_known_harm_at_a_node_count_that_was_pending_is_no_regression(build_nights):
+    harm = {"liveness": "harmed"}
+    measures = [lambda spec: harm if spec.cluster.node_count == 4 else None, harm]
+    assert count_regressions(build_nights(measures, node_counts=(4, 7))) == [0, 0]
+
+
 def test_other_node_counts_do_not_dilute_a_regression(build_nights):
     measures = [{}, lambda spec: scale_latency(1.09 if spec.cluster.node_count == 7 else 1)]
     [_, descriptions] = list_descriptions(build_nights(measures, node_counts=(6, 7, 8)))

@@ -118,7 +118,10 @@ def _compare_statuses(series: Series, finding: NightFinding) -> Iterator[Change]
             yield Change(finding, f"is new, and {finding.status}", "regression")
         return
     overall = series.statuses[None]
-    subsets = [(x, series.statuses.get(x, overall), y) for x, y in finding.subsets.items()]
+    subsets = [
+        (count, series.statuses[count] if series.has_tested(count) else overall, subset)
+        for count, subset in finding.subsets.items()
+    ]
     for name in finding.failed_promises:
         if counts := [
             count
