@@ -46,6 +46,18 @@ def build_runs(outcomes):
     return build_outcomes
 
 
+@pytest.mark.parametrize(
+    ("key", "changes", "context"),
+    [("guard.level", {"level": "off"}, "good"), ("advisor.kind", {"kind": "neutral"}, "full")],
+)
+def test_key_of_the_guard_or_the_advisor_is_a_design(build_runs, key, changes, context):
+    runs = build_runs({1: 1, 2: 1}) + build_runs({1: 2, 2: 2}, **changes)
+    unpaired = build_runs({3: 1}) + build_runs({3: 9}, "neutral", "off")
+    (contrast,) = compare_designs(runs + unpaired, key).contrasts
+    assert (contrast.context, contrast.pair_count) == (context, 2)
+    assert contrast.effects["latency_mean_ms"].value == pytest.approx(2)
+
+
 def test_advisors_are_paired_by_seed(build_runs):
     runs = build_runs({1: 1, 2: 2, 3: 1}) + build_runs(
         {2: 2 * 0.8 * 1.01, 1: 0.8 / 1.01}, "neutral"

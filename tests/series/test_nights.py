@@ -224,6 +224,8 @@ def test_check_verifies_what_pruning_kept(nights, tmp_path):
     assert "deleted the traces and logs of advised (" in run_gact("check", experiment).stdout
     options = "--set", "verdict.progress_deadline_ms=9000"
     assert "need a new run" in run_gact("check", experiment, *options, exit_status=2).stderr
+    for command in ("replay", "trace"):
+        assert "`gact prune` deleted" in run_gact(command, experiment, exit_status=2).stderr
     assert read_files(night) == files
 
     trace_path.write_bytes(trace)  # as after an interrupted pruning

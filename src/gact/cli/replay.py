@@ -13,6 +13,7 @@ def replay_experiment(context: typer.Context, directory: ExperimentArgument) -> 
     """
     from gact.campaign.estimates.resources import can_overlap_runs
     from gact.cli.progress import show_progress
+    from gact.evidence.integrity import require_unpruned_run
     from gact.evidence.layout import ADVISED_DIRECTORY, CONTROL_DIRECTORY
     from gact.evidence.manifest import read_manifest
     from gact.experiment.control_worker import open_control_worker, wait_for_success
@@ -21,12 +22,14 @@ def replay_experiment(context: typer.Context, directory: ExperimentArgument) -> 
     from gact.runtime.replay.experiment import replay_run
 
     stored, notes = read_stored_verdict(directory)
-    mismatches = list_mismatches(directory, stored)
+    mismatches = list_mismatches(directory, stored, allows_pruning=True)
     if any(mismatches.values()):
         for name, messages in mismatches.items():
             for message in messages:
                 typer.echo(escape_controls(f"{name}: differs: evidence mismatch: {message}"))
         raise typer.Exit(1)
+    for name in mismatches:
+        require_unpruned_run(directory / name)
     names, worker = [ADVISED_DIRECTORY], None
     if CONTROL_DIRECTORY in mismatches:
         names.append(CONTROL_DIRECTORY)

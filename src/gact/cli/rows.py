@@ -14,6 +14,7 @@ from gact.errors import InputError
 from gact.evidence.advisor_status import ADVISOR_DIRECTORY, STATUS_FILE, AdvisorStatus
 from gact.evidence.documents import read_document
 from gact.evidence.entries import RecordedOutcome
+from gact.evidence.integrity import require_unpruned_run
 from gact.evidence.layout import ADVISED_DIRECTORY, CONTROL_DIRECTORY, MANIFEST_FILE
 from gact.evidence.manifest import read_manifest
 from gact.evidence.reader import iterate_segments
@@ -63,6 +64,7 @@ def open_trace(
         if is_control or not (directory / MANIFEST_FILE).exists():
             directory /= CONTROL_DIRECTORY if is_control else ADVISED_DIRECTORY
         manifest = read_manifest(directory)
+        require_unpruned_run(directory)
         spec, segments = manifest.spec, iterate_segments(directory, manifest.trace, time_range_us)
         level = spec.guard.level
     _check_selection(spec, node)

@@ -36,6 +36,14 @@ def list_pruned_files(run_directory: Path) -> list[str]:
     return [name for name in names if not (run_directory / name).exists()]
 
 
+def require_unpruned_run(run_directory: Path) -> None:
+    """Pruning is no damage, so it raises InputError and not EvidenceError."""
+    if list_pruned_files(run_directory):
+        raise InputError(
+            f"{run_directory}: `gact prune` deleted its traces and logs; expected a whole run"
+        )
+
+
 def list_run_mismatches(run_directory: Path, allows_pruning: bool = False) -> list[str]:
     """Describe each file that was changed, deleted or added after the run finished."""
     if (run_directory / UNVERIFIED_FILE).exists():

@@ -18,7 +18,12 @@ from gact.campaign.analysis.effects import (
     compare_arms,
     pool_pairs,
 )
-from gact.campaign.analysis.labels import Labels, build_labels, remove_design
+from gact.campaign.analysis.labels import (
+    Labels,
+    build_labels,
+    remove_design,
+    select_advisor_settings,
+)
 from gact.campaign.analysis.untested import (
     NO_ADVISOR,
     NO_CONTROL,
@@ -92,7 +97,8 @@ class DesignComparison(Document, kw_only=True):
 
     @property
     def context_kind(self) -> str:
-        return {"advisor": "policy", "policy": "advisor"}.get(self.kind, "advisor and policy")
+        kinds = {"advisor": "policy", "policy": "advisor", "guard": "advisor", "plugins": "advisor"}
+        return kinds.get(self.kind.partition(".")[0], "advisor and policy")
 
 
 class _Run(NamedTuple):
@@ -167,6 +173,10 @@ def compare_designs(
 
     The winner of each of `searches`, by directory, is a candidate for its policy's worst advice.
     """
+    if kind.startswith("advisor.argv"):
+        raise InputError(
+            f"--by {kind} would print arguments that may be secret; expected --by advisor"
+        )
     winners = [
         PlannedExperiment(id=str(path), name=item.worst.name, runtime="sim", spec=item.worst)
         for path, item in searches.items()
@@ -195,7 +205,7 @@ def compare_designs(
     contrasts, paired_count = _list_contrasts(designs, baseline)
     failures: dict[str, set[str]] = defaultdict(set)  # by policy, also of untested experiments
     for outcome in outcomes:
-        if outcome.verdict and (promises := outcome.verdict.list_failed_promises()):
+        if promises := outcome.failed_promises:
             experiment = outcome.experiment
             failures[describe_policy(experiment, labels[experiment.id])].update(promises)
     return DesignComparison(
@@ -252,13 +262,29 @@ def _index_runs(
         experiment, spec = outcome.experiment, outcome.experiment.spec
         if spec and outcome.verdict and has_comparable_verdict(outcome, kind == "advisor"):
             label = labels[experiment.id]
-            names = label.advisor, describe_policy(experiment, label)
+            names: tuple[str, ...] = label.advisor, describe_policy(experiment, label)
             settings = remove_design(spec) | {"name": None, "code_digest": outcome.code_digest}
             settings["advisor"] = None if kind == "advisor" else spec.advisor.seed
             scenario = label.scenario
             if kind in ("advisor", "policy"):
                 design, context = names if kind == "advisor" else names[::-1]
             else:
+                # A design's label names the value of its key, so its settings replace that label.
+                if kind.startswith("advisor."):
+                    advisor = select_advisor_settings(spec.advisor)
+                    settings["advisor"] = replace(
+                        advisor,
+                        seed=spec.advisor.seed,
+                        digest=experiment.advisor_digest or advisor.digest,
+                    )
+                    names = names[1:]
+                elif kind.startswith(("guard.", "plugins.")):
+                    sources = () if kind.startswith("plugins.") else spec.plugins.sources
+                    settings |= {
+                        "guard": spec.guard,
+                        "plugins": replace(spec.plugins, sources=sources),
+                    }
+                    names = names[:1]
                 settings = flatten_table(msgspec.to_builtins(settings))
                 value = settings.pop(kind, None)
                 text = abbreviate_data_url(value) if is_data_url(value) else value
