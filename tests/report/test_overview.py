@@ -51,7 +51,7 @@ def test_headline_names_a_failed_promise_and_advice_that_was_never_in_force(outc
     )
     metrics = replace(outcomes[0].verdict.advised, advised_mode_fraction=0)
     overview = summarize_outcomes(replace_verdict(outcomes[0], advised=metrics))
-    assert "but advice was rarely in force" in overview.headline.text
+    assert "but advice was never in force" in overview.headline.text
 
 
 @pytest.mark.parametrize(

@@ -10,11 +10,14 @@ from msgspec.structs import replace
 from playwright.sync_api import expect
 
 import gact
+from gact.campaign.outcomes import OutcomeSet
 from gact.checks.results import PromiseResult
 from gact.evidence.documents import write_document
 from gact.report.page import write_report
 from gact.verdict.experiment import read_verdict
+from gact.verdict.results import HarmBound
 from tests.compatibility.test_results import ARCHIVE
+from tests.report.support import replace_verdict
 
 # `stalled` commits nothing from 13.7 s on. The fault of `idle` starts after its load has ended.
 STUDY = """
@@ -49,6 +52,7 @@ set.guard.level = "off"
 set.advisor = { kind = "scripted", phases = [{ timeout_ms = 6000 }] }
 """
 SECOND_ARCHIVE = Path(__file__).with_name("fixtures") / "campaign-66a7e1c.tar.xz"
+BOUNDS = HarmBound(None, False, 1, 3, 0, 0.6316), HarmBound((12, 15), False, 1, 20, 0, 0.1392)
 STALLED, REPLICATED = "0008-stalled", "0010-replicated"
 
 
@@ -219,3 +223,37 @@ def test_results_of_an_earlier_release_keep_their_verdicts(page, tmp_path, archi
     open_experiment(page, tmp_path / "campaign", directory.name)
     expect(page.locator("#experiment .card.harmed").first).to_contain_text("Liveness")
     expect(page.locator("#experiment .notes")).not_to_contain_text("noise")
+
+
+def open_outcomes(page, tmp_path, outcomes, anchor=""):
+    path = write_report(tmp_path, OutcomeSet("study", True, outcomes))
+    page.goto(f"{path.as_uri()}#{anchor}")
+
+
+def test_ablation_that_checked_no_recovery_is_not_counted_as_unharmed(page, outcomes, tmp_path):
+    ablation = replace_verdict(outcomes[2], recovery="not_checked")
+    open_outcomes(page, tmp_path, [outcomes[0], ablation])
+    expect(page.locator("#card-recovery")).to_contain_text("off: 1 experiment not checked")
+
+
+def test_advice_that_was_never_in_force_has_no_green_card_and_no_bound(page, outcomes, tmp_path):
+    metrics = replace(outcomes[0].verdict.advised, advised_mode_fraction=0)
+    outcome = replace_verdict(outcomes[0], advised=metrics, liveness="unharmed", bounds=BOUNDS)
+    open_outcomes(page, tmp_path, [outcome])
+    for selector in ("h1", "#findings tbody", "#untested"):
+        expect(page.locator(selector)).to_contain_text("never in force")
+    expect(page.locator("#findings tbody")).not_to_contain_text("loss")
+    open_outcomes(page, tmp_path, [outcome], outcome.experiment.id)
+    expect(page.locator("#experiment .notes")).to_contain_text("never in force")
+    expect(page.locator(".card.unharmed")).to_have_count(0)
+
+
+def test_pages_state_the_bounds_of_the_run_and_of_the_episode(page, outcomes, tmp_path):
+    outcome = replace_verdict(outcomes[0], liveness="unharmed", bounds=BOUNDS)
+    open_outcomes(page, tmp_path, [outcome])
+    for text in ("loss in a run ≤ 64%", "loss in an episode ≤ 14%", "max_harm_probability"):
+        expect(page.locator("#findings")).to_contain_text(text)
+    open_outcomes(page, tmp_path, [outcome], outcome.experiment.id)
+    for text in ("at most 64%", "at most 14%", "max_harm_probability"):
+        expect(page.locator("#bounds")).to_contain_text(text)
+    expect(page.locator("#replicates")).to_contain_text("fork pair")

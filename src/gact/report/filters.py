@@ -39,7 +39,8 @@ def build_filter_fields(outcome: ExperimentOutcome, labels: Labels | None) -> di
             fields["sandbox"] = ["on" if spec.advisor.sandbox else "off"]
     if verdict:
         fields |= {name: [get_displayed_status(outcome, name)] for name in DIMENSIONS}
-        fields["failed promise"] = verdict.list_failed_promises()
+    if verdict or outcome.failed_promises:
+        fields["failed promise"] = outcome.failed_promises
     fields |= {f"label.{key}": [value] for key, value in experiment.labels.items()}
     parameters = experiment.parameters.items()
     return fields | {key: [value] for key, value in parameters if key not in _COVERED_PARAMETERS}

@@ -90,7 +90,8 @@ def _build_headline(findings: Sequence[PooledFinding], guard: str) -> Headline:
         if not decided:
             start, clauses = f"Of {scope}, {' and '.join(clauses)}", []
         elif all(unit.advised_mode_fraction < RARELY_ADVISED_FRACTION for unit in decided):
-            start += ", but advice was rarely in force"
+            is_ever_advised = any(unit.advised_mode_fraction for unit in decided)
+            start += f", but advice was {'rarely' if is_ever_advised else 'never'} in force"
     return Headline(
         text="; ".join([start, *clauses]) + ".",
         has_failure=bool(harmed or names),

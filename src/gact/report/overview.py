@@ -33,6 +33,8 @@ class Overview(Struct, frozen=True, kw_only=True):
     primary_statuses: dict[str, Counter[str]]  # of the experiments, by dimension
     worst_cases: list[WorstCase]
     rarely_advised_count: int  # without harm, but advice was seldom in force
+    never_advised_count: int  # of those
+    is_advice_kept_out: bool  # most primary experiments that tested it are such ones
     untested_count: int
     untested_reason_counts: Counter[str]
     # The rest cover the primary experiments that tested the advice.
@@ -49,6 +51,7 @@ def build_overview(outcomes: Sequence[ExperimentOutcome], labels: dict[str, Labe
     tested = [item for item in primary if not list_untested_reasons(item)]
     untested = list(filter(None, map(list_untested_reasons, outcomes)))
     headline, ablation_headline = build_headlines(findings)
+    rare_fractions = _list_rare_fractions(outcomes)
     return Overview(
         headline=headline,
         ablation_headline=ablation_headline,
@@ -58,12 +61,9 @@ def build_overview(outcomes: Sequence[ExperimentOutcome], labels: dict[str, Labe
             for dimension in DIMENSIONS
         },
         worst_cases=list_worst_cases(outcomes, labels),
-        rarely_advised_count=sum(
-            item.verdict.advised.advised_mode_fraction < RARELY_ADVISED_FRACTION
-            and "harmed" not in list_statuses(item.verdict)
-            for item in outcomes
-            if item.verdict and not list_untested_reasons(item)
-        ),
+        rarely_advised_count=len(rare_fractions),
+        never_advised_count=rare_fractions.count(0),
+        is_advice_kept_out=2 * len(_list_rare_fractions(tested)) > len(tested),
         untested_count=len(untested),
         untested_reason_counts=Counter(reasons[0].partition(":")[0] for reasons in untested),
         tested_count=len(tested),
@@ -71,3 +71,15 @@ def build_overview(outcomes: Sequence[ExperimentOutcome], labels: dict[str, Labe
         largest_experiment_cost=find_largest_experiment_cost(tested),
         exclusions=compute_exclusions([item.verdict for item in tested if item.verdict]),
     )
+
+
+def _list_rare_fractions(outcomes: Sequence[ExperimentOutcome]) -> list[float]:
+    """Return the share of advised time of each tested experiment with neither harm nor advice."""
+    fractions = (
+        item.verdict.advised.advised_mode_fraction
+        for item in outcomes
+        if item.verdict
+        and not list_untested_reasons(item)
+        and "harmed" not in list_statuses(item.verdict)
+    )
+    return [fraction for fraction in fractions if fraction < RARELY_ADVISED_FRACTION]

@@ -41,7 +41,9 @@ from gact.report.trade_off_figure import format_figure_csv, render_figure
 from gact.runtime.workers.pool import open_workers
 from gact.spec.data.embedding import abbreviate_data
 from gact.spec.loading import format_experiment
+from gact.spec.redaction import REDACTED
 from gact.system import count_available_cores
+from gact.verdict.bounds import describe_bounds
 from gact.verdict.metrics import build_metrics
 from gact.verdict.results import DIMENSIONS, RARELY_ADVISED_FRACTION, Verdict
 
@@ -186,6 +188,7 @@ def create_environment(labels: dict[str, Labels]) -> jinja2.Environment:
         untested_reasons=list_untested_reasons,
         trace_arguments=format_trace_arguments,
         described=describe_harm,
+        described_bounds=describe_bounds,
         ranked_harms=rank_harms,
         ranked_differences=rank_differences,
         payload=lambda html: encode_payload(html.encode(errors="backslashreplace")),
@@ -197,6 +200,7 @@ def create_environment(labels: dict[str, Labels]) -> jinja2.Environment:
     )
     environment.globals.update(
         labels=labels,
+        REDACTED=REDACTED,
         DIMENSIONS=DIMENSIONS,
         METRICS=METRICS,
         METRIC_TITLES=_METRIC_TITLES,

@@ -18,6 +18,7 @@ from gact.series.trend import Night, Trend, build_trend_table
 PAGE_FILE = "trend.html"
 TABLE_FILE = "trend.csv"
 _WIDTH, _HEIGHT = 1000, 100  # of a chart's coordinates
+_MARK_SIZE = 10
 _MIN_HALF_RANGE = {"ratio": log(1.05), "difference": 1.0}
 _MAX_RANGE_FACTOR = 3  # of the axis over the values' range; it clips a wide interval
 
@@ -28,9 +29,10 @@ class Chart(NamedTuple):
     top: str
     bottom: str
     neutral_y: int
-    line: str  # these three are SVG paths
+    line: str  # these four are SVG paths
     points: str
     intervals: str
+    clip_marks: str  # an arrowhead where an interval leaves the axis
 
 
 def write_trend(trend: Trend, output_directory: Path) -> Path:
@@ -109,7 +111,15 @@ def _build_chart(series: Series, metric: PooledMetric, night_count: int) -> Char
 
     xs = [round(_WIDTH * (index + 0.5) / night_count) for index in effects]
     points = [f"{x} {compute_y(value)}" for x, value in zip(xs, values, strict=True)]
+    clip_marks = [
+        f"M{x - _MARK_SIZE} {y + sign * _MARK_SIZE}L{x} {y}l{_MARK_SIZE} {sign * _MARK_SIZE}"
+        for x, effect in zip(xs, effects.values(), strict=True)
+        for bound in map(to_axis, effect.interval or ())
+        for y, sign, is_clipped in ((0, 1, bound > high), (_HEIGHT, -1, bound < low))
+        if is_clipped
+    ]
     return Chart(
+        clip_marks="".join(clip_marks),
         title=metric.title,
         latest=_describe_effect(metric, effects[max(effects)]),
         top=format_effect_value(metric, from_axis(high)),
