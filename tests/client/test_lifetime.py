@@ -4,6 +4,7 @@ import asyncio
 import multiprocessing
 import subprocess
 import sys
+from contextlib import suppress
 
 import pytest
 import uvloop
@@ -40,8 +41,9 @@ def test_forked_client_refuses_calls_and_leaves_the_session_locked(cluster):
     client = gact.AsyncClient(cluster.path, timeout_s=1)
 
     def use_client():
-        with pytest.raises(RuntimeError, match="does not survive a fork"):
+        with pytest.raises(RuntimeError, match="does not survive a fork") as error:
             asyncio.run(client.put(b"k", b"v"))
+        assert isinstance(error.value, gact.GactError)
         asyncio.run(client.close())
 
     child = FORK_CONTEXT.Process(target=use_client)
@@ -51,6 +53,22 @@ def test_forked_client_refuses_calls_and_leaves_the_session_locked(cluster):
     with pytest.raises(RunError, match="in use"):
         gact.AsyncClient(cluster.path)
     asyncio.run(client.close())
+
+
+def test_second_event_loop_gets_a_gact_error(cluster):
+    client = gact.AsyncClient(cluster.path, timeout_s=0.01)
+    with pytest.raises(TimeoutError):
+        asyncio.run(client.get(b"key"))
+    with pytest.raises(gact.GactError, match="belongs to the event loop"):
+        asyncio.run(client.get(b"key"))
+    with suppress(RuntimeError):  # the first loop is closed
+        asyncio.run(client.close())
+
+
+def test_lock_file_that_cannot_be_opened_gives_a_gact_error(cluster):
+    (cluster.path / "locks/session-0.lock").mkdir(parents=True)
+    with pytest.raises(gact.GactError, match=r"session-0\.lock \(Is a directory\)"):
+        gact.AsyncClient(cluster.path)
 
 
 def test_close_releases_the_session_while_a_forked_child_runs(cluster):

@@ -158,3 +158,11 @@ def test_restarted_node_catches_up_although_its_host_withholds_everything():
     network.start_node(nodes[0])
     network.run_until(lambda: network.list_trace_events("caught_up"), timeout_s=10)
     assert counts["remote"]
+
+
+def test_lowest_relay_rate_commits_on_shared_links():
+    locations = tuple((0, node // 4) for node in range(8))
+    network = ScriptedNetwork(8, locations=locations, relay_bytes_per_s=1)
+    network.submit_requests(network.build_request())
+    assert network.shared.relay_tree.estimate_transfer_us(1) == 1_000_000
+    assert network.run_until_commits(2) < 10

@@ -34,6 +34,10 @@ class ClientTimeoutError(RunError, TimeoutError):
     may_commit = True
 
 
+class ClientContextError(RunError, RuntimeError):
+    """The call came from another process or event loop than the client's."""
+
+
 class AsyncClient:
     """Owns one free session of the cluster in `directory` until it is closed.
 
@@ -117,11 +121,15 @@ class AsyncClient:
 
     def _get_driver(self) -> NetworkDriver:
         if self.is_inherited:
-            raise RuntimeError("an AsyncClient does not survive a fork: create one in each process")
+            raise ClientContextError(
+                "an AsyncClient does not survive a fork: create one in each process"
+            )
         if self._failure is None:
             self._loop = self._loop or asyncio.get_running_loop()
             if self._loop is not asyncio.get_running_loop():
-                raise RuntimeError("this AsyncClient belongs to the event loop of its first call")
+                raise ClientContextError(
+                    "this AsyncClient belongs to the event loop of its first call"
+                )
             if self._membership_timer is None:
                 self._reload_membership()
         if self._failure is not None:

@@ -10,7 +10,7 @@ from functools import partial
 from queue import SimpleQueue
 from typing import Any, Generic, Self, TypeVar
 
-from gact.client.asynchronous import DEFAULT_TIMEOUT_S, AsyncClient
+from gact.client.asynchronous import DEFAULT_TIMEOUT_S, AsyncClient, ClientContextError
 from gact.errors import RunError
 
 _Result = TypeVar("_Result")
@@ -81,7 +81,7 @@ class Client:
             raise self._build_exit_error()
         if self._client.is_inherited:
             call.close()
-            raise RuntimeError("a Client does not survive a fork: create one in each process")
+            raise ClientContextError("a Client does not survive a fork: create one in each process")
         if threading.current_thread() is self._thread:  # the garbage collector runs in any thread
             call.close()
             raise RunError("a call in the client's own thread, as by `__del__`, cannot be answered")

@@ -125,8 +125,9 @@ class ClusterDirectory:
             if self.get_key_path(self.config.node_count + session).exists():
                 try:
                     lock_file = self.acquire_lock(f"session-{session}")
-                except PermissionError as error:
+                except OSError as error:
                     permission_note = f" or has an unwritable lock file, such as {error.filename}"
+                    permission_note += f" ({error.strerror})"
                     continue
                 if lock_file is not None:
                     try:

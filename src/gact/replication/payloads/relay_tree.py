@@ -36,7 +36,8 @@ class RelayTree:
         ordered = sorted(range(config.node_count), key=locations.__getitem__)
         self._host_nodes: dict[int, tuple[int, ...]] = {}
         if 1 < len({host for _, host in locations}) <= config.node_count // _MIN_HOST_NODE_COUNT:
-            self._bytes_per_s //= 2  # a host's relays and their receivers share its link and cores
+            # A host's relays and their receivers share its link and cores.
+            self._bytes_per_s = max(self._bytes_per_s // 2, 1)
             for _, host in groupby(ordered, key=locations.__getitem__):
                 host_nodes = tuple(host)
                 self._host_nodes |= dict.fromkeys(host_nodes, host_nodes)
