@@ -26,6 +26,17 @@ specifications; the stored latency differed. With twelve spinning processes on i
 - A trial whose advisor is killed is repeated, as a run is. It would otherwise store the times of too few calls.
 - The trials keep to `max_concurrent_run_count`.
 
+With the same twelve spinning processes:
+
+| Model | Own times in ms | Stored min / p50 / p99 |
+|---|---|---|
+| Returns at once, `Advisor` or `BatchAdvisor` | 0 to 1 | The default |
+| 10 ms of CPU time | 10 to 11 | The default |
+| Sleeps 125 ms | 125 to 126 | 119 / 119 / 119 |
+| A command that sleeps 125 ms | 77 to 125, median 119 | 84.1 / 119 / 119 |
+
+So a busy host can still lower the measurement of a command that waits, and hide some of its late calls.
+
 **Tests.** In `tests/experiment/test_advisor_trials.py`: `test_trial_omits_waits_for_a_core`, `test_trial_omits_warm_up_calls`,
 `test_trial_whose_advisor_is_killed_is_repeated`, `test_trials_keep_to_the_run_limit`,
 `test_failure_in_one_experiment_does_not_reach_the_trial_of_another` and `test_reported_time_counts_if_the_caller_saw_no_wait`.
