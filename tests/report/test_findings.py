@@ -188,6 +188,12 @@ def test_seed_bound_holds_for_the_node_count_with_the_fewest_seeds(build_runs):
     assert finding.seed_bound == pytest.approx(1 - 0.05 ** (1 / 3), abs=1e-4)
 
 
+def test_seed_bound_is_rounded_up_like_the_others(build_runs):
+    bounds = (HarmBound(None, False, 1, 1, 0, 1),)
+    runs = [replace_verdict(run, bounds=bounds) for run in build_runs([1] * 3)]
+    assert compute_findings(runs)[0].describe_bounds().count("64%") == 2
+
+
 def test_invalid_run_is_no_clean_trial_of_the_seed_bound(build_runs):
     runs = build_runs([1] * 9)
     runs[3:] = [replace_verdict(run, invalid_reasons=("a host was saturated",)) for run in runs[3:]]

@@ -9,11 +9,12 @@ import pytest
 import tomli_w
 from playwright.sync_api import expect
 
-from gact.errors import EvidenceError
+from gact.errors import EvidenceError, InputError
 from gact.evidence.documents import hash_table
 from gact.experiment.output import lock_output_directory
-from gact.experiment.recheck import recheck_experiment
+from gact.experiment.recheck import recheck_experiment, require_intact_evidence
 from gact.series.nights import NIGHT_FILE, load_nights
+from gact.verdict.experiment import read_verdict
 from tests.campaign.support import read_files, run_gact, write_campaign
 from tests.report.conftest import browser, page  # noqa: F401
 from tests.report.support import MARKUP
@@ -224,8 +225,15 @@ def test_check_verifies_what_pruning_kept(nights, tmp_path):
     assert "deleted the traces and logs of advised (" in run_gact("check", experiment).stdout
     options = "--set", "verdict.progress_deadline_ms=9000"
     assert "need a new run" in run_gact("check", experiment, *options, exit_status=2).stderr
-    for command in ("replay", "trace"):
-        assert "`gact prune` deleted" in run_gact(command, experiment, exit_status=2).stderr
+    for command, *options in (
+        ["replay"],
+        ["trace"],
+        ["export", "-o", tmp_path / "calls.parquet"],
+    ):
+        result = run_gact(command, experiment, *options, exit_status=2)
+        assert "`gact prune` deleted" in result.stderr
+    with pytest.raises(InputError, match="`gact prune` deleted"):  # as for explain and confirm
+        require_intact_evidence(experiment, read_verdict(experiment))
     assert read_files(night) == files
 
     trace_path.write_bytes(trace)  # as after an interrupted pruning
@@ -276,3 +284,14 @@ def test_night_of_invalid_experiments_names_their_error_once_and_claims_no_resul
     output = run_gact("trend", night, "-o", tmp_path).stdout
     assert "No regression" not in output
     assert ": 0 findings, and 5 experiments without a result" in output
+
+
+def test_night_of_failed_jobs_names_their_error_once(tmp_path):
+    (tmp_path / "model.py").write_text("raise ValueError('-'.join(['shared', 'error']))")
+    settings = {"duration_s": 2, "load.rate_per_s": 20, "advisor.latency.p50_ms": 1}
+    settings["advisor"] = {"kind": "python", "target": "model.py:Model"}
+    campaign = {"runtime": "sim", "experiments": [{"set": settings, "sweep": {"seed": "1-2"}}]}
+    (tmp_path / "campaign.toml").write_text(tomli_w.dumps(campaign | {"retry_count": 0}))
+    arguments = "campaign", tmp_path / "campaign.toml", "-o", tmp_path / "night", "--workers", 1
+    result = run_gact(*arguments, exit_status=3)
+    assert [x.count("| ValueError: shared-error") for x in (result.stdout, result.stderr)] == [1, 1]

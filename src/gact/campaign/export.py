@@ -1,7 +1,7 @@
 """Writes the advisor calls of a run or a campaign as one Parquet file."""
 
 from collections.abc import Callable, Generator
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import NamedTuple
@@ -12,7 +12,7 @@ from gact.campaign.layout import EFFECTS_FILE, FINDINGS_FILE, HARMS_FILE, PARQUE
 from gact.campaign.outcomes import ExperimentOutcome, read_outcomes
 from gact.durable_files import rename_durably
 from gact.errors import EvidenceError, GactError, InputError
-from gact.evidence.integrity import list_run_mismatches
+from gact.evidence.integrity import list_pruned_files, list_run_mismatches
 from gact.evidence.layout import ADVISED_DIRECTORY, MODES_FILE, TIMESERIES_FILE
 from gact.evidence.manifest import read_manifest
 from gact.experiment.calls import tabulate_calls
@@ -45,6 +45,8 @@ def export_calls(
             notes.append(f"{outcome.experiment.id} is omitted: its status is {outcome.status}")
         elif outcome.experiment.spec.advisor.kind == "none":
             notes.append(f'{outcome.experiment.id} has no calls: advisor.kind is "none"')
+        elif _is_pruned(outcome.directory / ADVISED_DIRECTORY):
+            notes.append(f"{outcome.experiment.id} is omitted: `gact prune` deleted its traces")
         else:
             outcomes.append(outcome)
     if not outcomes:
@@ -64,6 +66,13 @@ def export_calls(
         row_count = _merge_parts(list(filter(Path.exists, paths)), merged_path)
         rename_durably(merged_path, output_path)
     return ExportResult(row_count, len(outcomes) - len(errors), notes + errors, bool(errors))
+
+
+def _is_pruned(run_directory: Path) -> bool:
+    """A damaged manifest is reported with the run's other damage."""
+    with suppress(GactError):
+        return bool(list_pruned_files(run_directory))
+    return False
 
 
 def _merge_parts(paths: list[Path], merged_path: Path) -> int:

@@ -47,6 +47,7 @@ class TerminalObserver(CampaignObserver):
         self._experiments = {experiment.id: experiment for experiment in plan.experiments}
         self._valid_count = sum(experiment.spec is not None for experiment in plan.experiments)
         self._finished_count = 0
+        self._job_ids_by_error: dict[str, str] = {}
 
     def handle_start(self, remaining_experiment_count: int) -> None:
         self._finished_count = self._valid_count - remaining_experiment_count
@@ -76,7 +77,9 @@ class TerminalObserver(CampaignObserver):
 
     def handle_failure(self, job: Job, failure: JobFailure, will_retry: bool) -> None:
         consequence = "will be retried" if will_retry else "failed"
-        self._display.print_line(f"{job.id} {consequence}: {failure.message}")
+        first_id = self._job_ids_by_error.setdefault(failure.message, job.id)
+        message = failure.message if first_id == job.id else f"the same error as {first_id}"
+        self._display.print_line(f"{job.id} {consequence}: {message}")
 
 
 def print_capacity_warnings(plan: CampaignPlan) -> None:
@@ -238,7 +241,8 @@ def _group_errors(errors: dict[str, str]) -> list[str]:
     """Return each distinct error once, with the first experiment id that has it."""
     ids_by_error: dict[str, list[str]] = {}
     for experiment_id, error in errors.items():
-        ids_by_error.setdefault(error, []).append(experiment_id)
+        # The error of a job starts with that job's id, which starts with its experiment's.
+        ids_by_error.setdefault(error.removeprefix(f"{experiment_id}."), []).append(experiment_id)
     return [
         f"{first_id}{f' and {len(other_ids)} more' if other_ids else ''}: {error}"
         for error, (first_id, *other_ids) in ids_by_error.items()

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from gact.checks.findings import Findings
 from gact.errors import EvidenceError, InputError, VersionError
 from gact.evidence.documents import write_document
+from gact.evidence.integrity import require_unpruned_run
 from gact.evidence.layout import (
     ADVISED_DIRECTORY,
     CONTROL_DIRECTORY,
@@ -75,8 +76,11 @@ def require_intact_evidence(
     ignored_runs: Container[str] = (),
     allows_pruning: bool = False,
 ) -> None:
-    runs = list_mismatches(directory, stored, allows_pruning).items()
+    """Pruned evidence of `stored` is no damage: unless it is allowed, it raises InputError."""
+    runs = list_mismatches(directory, stored, allows_pruning or stored is not None).items()
     _reject_mismatches([text for name, texts in runs if name not in ignored_runs for text in texts])
+    for name, _ in runs if stored and not allows_pruning else ():
+        require_unpruned_run(directory / name)
 
 
 def recheck_experiment(

@@ -7,6 +7,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from functools import cached_property
 from itertools import chain, product
+from math import ceil
 from statistics import fmean
 from typing import Any, NamedTuple
 
@@ -160,7 +161,8 @@ class PooledFinding(Struct, frozen=True, kw_only=True, dict=True):
     def describe_bounds(self) -> str:
         if self.bound is None or self.seed_bound is None:
             return ""
-        return f"{describe_bounds(self.bounds)}; with each seed as one trial, {self.seed_bound:.0%}"
+        percent = ceil(round(100 * self.seed_bound, 2))
+        return f"{describe_bounds(self.bounds)}; with each seed as one trial, {percent}%"
 
     def _list_tested_outcomes(self) -> list[ExperimentOutcome]:
         return [item for item in self.outcomes if not list_untested_reasons(item)]
