@@ -3,7 +3,7 @@
 Each archive has four cases, and 200 specifications from `random_specifications.py --extreme`.
 Those of 99cec7e have a WAN preset, rules that compare different units, and rules with the names
 of later built-in ones. Those of 3562ee88 have a crash, a harm with its explanation, and neither
-`gact.zip` nor `report.html`.
+`gact.zip` nor `report.html`. That of 1d686f08 has only two results and a campaign, without those.
 """
 
 import json
@@ -26,6 +26,7 @@ RESULTS = {
     "99cec7e": ["003-sim", "020-live", "020-campaign"],
     "66a7e1c": ["011-sim", "005-live", "032-campaign"],
     "3562ee88": ["002-sim", "crash-live", "harmed-campaign"],
+    "1d686f08": ["crash-sim", "steady-live", "crash-campaign"],
 }
 
 
@@ -43,7 +44,7 @@ def test_export_refuses_a_result_without_an_advisor(tmp_path):
     export_result(tmp_path / "result", tmp_path / "calls.parquet")
 
 
-@pytest.mark.parametrize("release", RESULTS)
+@pytest.mark.parametrize("release", ["99cec7e", "66a7e1c", "3562ee88"])
 def test_stored_specifications_keep_every_value(tmp_path, release):
     unpack_release(release, tmp_path)
     lines = (tmp_path / "specifications.jsonl").read_text().splitlines()

@@ -78,7 +78,7 @@ def get_versions() -> Versions:
 class Manifest(SealedDocument, kw_only=True):
     """Written last: a run directory without a manifest is an unfinished run."""
 
-    format_version: int = 4  # raise it in each release that changes a rule of the checkers
+    format_version: int = 5  # raise it in each release that changes a rule of the checkers
     runtime: Literal["live", "sim"]
     spec: ExperimentSpec
     end_us: int  # when the drain ended
