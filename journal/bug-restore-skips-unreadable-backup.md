@@ -11,6 +11,9 @@ directory was still empty. `recover --restore` exited with 0, and `get` returned
 a directory with a node's name that has neither data nor subdirectories. A restore refuses them, and changes nothing. `lost+found` is exempt, since only
 root can read it. Data directories beside a `cluster.json` were skipped too, and are now found.
 
+A model that tested this fix found that a copy with only `lost+found/` still passed, as a directory with a subdirectory. That one and `replaced/` no longer count.
+An empty directory with another name, such as an unmounted `host3/`, is still skipped, because nothing marks it as a backup.
+
 `recover --from` needs no such rule, because a disk that it misses only lowers its count of intact ones.
 
 **Tests.** `test_restore_skips_no_backup_that_it_cannot_read` and `test_restore_finds_data_beside_a_membership_file_and_below_numbers`.

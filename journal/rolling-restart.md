@@ -188,6 +188,21 @@ current view of the period unless that ends during the query. In that case fault
 | Four nodes every 1.6 s, seed 2 | 84 | 7.5 |
 | The same, seeds 3 to 6 | Not measured | 8.9, 11.8, 8.8, 7.5 |
 | 150 nodes, ten passes, seeds 981 to 983 | 20.1, 18.9, 20.4 | 8.2, 8.1, 8.3 |
+| The same, mean and range of seeds 981 to 992 | 16.4; 11.5 to 20.4 | 10.6; 7.5 to 19.1 |
+
+`benchmarks/rolling_restarts.py --count 300 --seed 2` draws 4 to 150 nodes, both protocols and up to f nodes per group. Each run lasts 120 s.
+
+| Cycle, s | `lan`: runs; median and longest gap, s | `wan` | Failed `progress` |
+|---|---|---|---|
+| 0.8 | 25; 2.4, 6.4 | 27; 34, 121 | 9, and one undecided |
+| 1.2 | 19; 1.6, 6.8 | 29; 5.2, 117 | 1 |
+| 1.6 | 20; 2.0, 8.8 | 19; 6.3, 25 | 0 |
+| 2 | 27; 2.4, 18 | 29; 8.1, 15 | 0 |
+| 3 | 30; 2.8, 6.4 | 27; 2.9, 34 | 0 |
+| 4 | 20; 2.8, 7.3 | 28; 4.1, 16 | 0 |
+
+**Open: shorter cycles.** A model that tested this rule showed why they still halt. If a view lasts less than T/4, no notice is repeated, so none is extended, and each restart
+again ends one view. With T = 5 s, four live nodes halted at a cycle of 1.2 s. Extending after every failed view would remove that threshold, and cost each mass restart one more view change. It was not tried.
 
 **Cost.** Within three views of a real restart, faulty nodes can end one more view of a correct leader. Overlapping restarts of n − q + 1 nodes can end a view that would have committed,
 which costs one view change without a timeout.

@@ -26,7 +26,7 @@ CASES = {
         "load": {"session_count": 256, "rate_per_s": 10, "retry_interval_ms": 30_000},
         "faults": [{"kind": "partition", "groups": ["0,7-10", "1-6,11-15"], "window_s": [5, 1e4]}],
     },
-    "nodes that restart within a few round trips of each other never form a quorum": {
+    "notices extend only after a view that lasted a quarter of the base timeout": {
         "seed": 10_009,
         "duration_s": 90,
         "cluster": {"node_count": 5},

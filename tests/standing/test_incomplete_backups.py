@@ -80,7 +80,9 @@ def deny_listing(path, monkeypatch):
 
 
 @pytest.mark.parametrize("name", ["3", "host/3"])
-@pytest.mark.parametrize("fault", ["empty", "dangling", "unreadable", "unreadable parent"])
+@pytest.mark.parametrize(
+    "fault", ["empty", "lost+found", "dangling", "unreadable", "unreadable parent"]
+)
 def test_restore_skips_no_backup_that_it_cannot_read(tmp_path, directory, monkeypatch, name, fault):
     shutil.copytree(directory / "nodes/0", tmp_path / "backup/0")
     path = tmp_path / "backup/copies" / name
@@ -89,6 +91,8 @@ def test_restore_skips_no_backup_that_it_cannot_read(tmp_path, directory, monkey
         path.symlink_to(tmp_path / "unmounted")
     elif fault == "empty":
         path.mkdir()
+    elif fault == "lost+found":
+        (path / fault).mkdir(parents=True)
     else:
         shutil.copytree(directory / "nodes/3", path)
         deny_listing(path := path if fault == "unreadable" else path.parent, monkeypatch)

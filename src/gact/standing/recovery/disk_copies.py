@@ -25,6 +25,8 @@ from gact.transport.membership import (
     read_membership,
 )
 
+_LOST_AND_FOUND = "lost+found"  # at the root of an ext4 volume, and readable only by root
+
 
 class DiskCopy(Struct, frozen=True):
     node: int
@@ -67,7 +69,7 @@ def find_node_files(root: Path, cluster: ClusterDirectory) -> NodeFiles:
     paths_by_identity: dict[bytes, Path] = {}
 
     def record_error(error: OSError) -> None:
-        if (path := Path(error.filename)).name != "lost+found":
+        if (path := Path(error.filename)).name != _LOST_AND_FOUND:
             files.unreadable_paths.append(path)
 
     for parent, directory_names, names in os.walk(root, onerror=record_error, followlinks=True):
@@ -93,7 +95,8 @@ def find_node_files(root: Path, cluster: ClusterDirectory) -> NodeFiles:
         files.signing_paths.extend({item.with_suffix(".signed") for item in marked})
         # `os.walk` lists an entry as a file if it cannot follow or examine it.
         files.unreadable_paths.extend(path / n for n in names if not os.path.exists(path / n))
-        if path.name in nodes_by_name and not directory_names and not has_store(path):
+        is_leaf = set(directory_names) <= {_LOST_AND_FOUND, REPLACED_DIRECTORY}
+        if path.name in nodes_by_name and is_leaf and not has_store(path):
             files.unreadable_paths.append(path)
         if (node := nodes_by_name.get(path.name)) is not None and has_store(path):
             identity = read_identity(path)
