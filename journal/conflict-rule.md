@@ -98,3 +98,5 @@ The same holds for any n if S is rolled back once more, or loses its disks.
 
 `tests/support/conflict_schedules.py` draws schedules for both protocols and n = 4 to 9. Half stay within f, with late and unsolicited
 responses and false notices. The others roll back a quorum, let the hosts return in a random order, and follow what `recover` prints.
+A fiftieth of the schedules of `gact explore` now delays a response with an anchor's rival, at n = 7 to 9. With the old bound, 9 of the first
+50 of those fail, and none with the new one. Their times fit Jolteon only: in Simplex the lagging node's own failed views shift them.

@@ -9,6 +9,7 @@ from gact.explore.findings import run_for_findings
 from gact.explore.reductions import count_events, list_reductions
 from gact.explore.search import build_schedule, save_schedule, search_schedules
 from gact.explore.shrink import format_shrunk_spec, load_shrink_target, shrink_spec
+from gact.replication import conflicts
 from gact.spec.faults import Behavior, FaultKind, RestartDisk
 from gact.spec.loading import build_experiment, load_experiment
 from tests.defects import injected
@@ -37,6 +38,15 @@ def test_schedules_cover_the_fault_model_and_stay_within_it():
 def test_shipped_code_has_no_violation(tmp_path):
     result = run_gact("explore", "--count", 300, "--workers", 2, "--output", tmp_path)
     assert (result.returncode, result.stdout) == (0, "300 schedules, 0 with a violation\n")
+
+
+def test_late_responses_catch_a_node_that_takes_an_anchor_for_directly_committed(monkeypatch):
+    specs = (build_schedule(1, index, {}) for index in range(2000))
+    specs = (spec for spec in specs if spec.cluster.snapshot_interval_block_count == 10)
+    with monkeypatch.context() as patch:
+        patch.setattr(conflicts, "_get_proof_round", lambda tree: tree.committed.round)
+        spec = next(item for item in specs if "agreement" in run_for_findings(item, False))
+    assert run_for_findings(spec, with_harm=False) == {}
 
 
 def test_injected_defect_is_found_and_shrunk(monkeypatch, tmp_path):

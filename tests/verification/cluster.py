@@ -24,6 +24,7 @@ from gact.guard.policy import build_policy
 from gact.guard.records import Decision
 from gact.node.node import Node
 from gact.node.step import CorrectLogic
+from gact.replication.conflicts import HAS_SHARED_KEY
 from gact.replication.effects import Commit, SaveCheckpoint
 from gact.replication.messages.blocks import Certificates, Proposal
 from gact.replication.messages.clients import Submit
@@ -272,6 +273,7 @@ class TwinsCluster:
             logic = OverridingLogic(*arguments)
         signer = self._network.scheme.get_signer(node_id)
         node = self._nodes[instance] = Node(node_id, logic, signer)
+        node.environment[HAS_SHARED_KEY] = int(node_id == self._byzantine)
         self._perform_effects(instance, node.start(self._now_us, recovered, nonce))
 
     def _submit_request(self, instance, request):
@@ -337,3 +339,5 @@ class TwinsCluster:
                 raise ViolationError("recovery", f"node {node} banned correct node {effect.value}")
             if effect.kind == "commit_conflict":
                 raise ViolationError("agreement", f"node {node} holds a conflicting commit proof")
+            if effect.kind == "stopped":
+                raise ViolationError("recovery", f"node {node} has stopped")

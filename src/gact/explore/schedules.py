@@ -5,6 +5,7 @@ from typing import get_args
 
 from gact.advisors.scripted.presets import PRESET_PHASES
 from gact.explore.conditions import draw_conditions, draw_log_uniform
+from gact.explore.late_responses import draw_late_response
 from gact.explore.restarts import draw_rollbacks, draw_rolling_restart
 from gact.spec.faults import LEADER, Behavior, FaultKind
 from gact.spec.node_sets import format_node_set
@@ -20,6 +21,7 @@ _WIDE_FRACTION = 0.15
 _CLIENT_TRAFFIC_FRACTION = 0.1
 _LARGE_CLUSTER_FRACTION = 0.01
 _RESTART_FRACTION = 0.04
+_LATE_RESPONSE_FRACTION = 0.02
 _MAX_WIDE_LOAD_BYTES = 6 << 20
 _HINT_VALUES: dict[str, list[int | str]] = {
     "timeout_ms": [1, 150, 390, 410, 450, 500, 900, 6000, 6001, "lowest-accepted", "adaptive"],
@@ -41,6 +43,9 @@ def draw_schedule(seed: int, index: int) -> Table:
     if is_striped and stripe_random.random() < 0.25:
         node_count = stripe_random.choice([13, 20, 31, 61])  # these can have several groups
     table = _ScheduleGenerator(random, node_count).draw_experiment(f"explore-{seed}-{index}")
+    response_random = Random(f"{seed}/{index}/responses")
+    if response_random.random() < _LATE_RESPONSE_FRACTION:
+        return draw_late_response(response_random, table)
     if quantile < _WIDE_FRACTION + _CLIENT_TRAFFIC_FRACTION:
         _widen_schedule(range_random, table, node_count)
         if quantile >= _WIDE_FRACTION:
