@@ -92,7 +92,7 @@ The same holds for any n if S is rolled back once more, or loses its disks.
 - If more than f hosts return to images that are a snapshot behind a surviving host, the cluster now halts for a `recover`, even if they have
   not run. Their disks do not show that. Within reach of blocks, they still catch up.
 - A standing node copies its data once per fetched snapshot, and keeps two such copies, and each one of a suspect.
-- `ConflictNotice`, and a field of `LostDiskNotice`, are new. A peer of 0.4.0 closes the connection at either. Only a stopped or rolled-back node sends them.
+- Frames have version 5, because a node of 0.4.0 would count no notice. So all nodes and clients upgrade together. A node's data has version 6.
 
 ## Tests
 

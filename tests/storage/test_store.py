@@ -205,7 +205,7 @@ def test_foreign_or_existing_store_is_refused_and_unchanged(store, directory, mo
     with pytest.raises(InputError, match="another node or cluster"):
         recover_state(directory, identity=b"other")
     monkeypatch.setattr(genesis, "FORMAT_VERSION", 1)
-    with pytest.raises(VersionError, match="has format version 5"):
+    with pytest.raises(VersionError, match="has format version 6"):
         recover_state(directory)
     assert before == {
         name: join_extents(directory.read_file(name)) for name in directory.list_files()

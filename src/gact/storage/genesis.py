@@ -11,10 +11,10 @@ from gact.replication.records import DiskStatus
 from gact.storage.files import Directory, Extent, replace_file
 from gact.storage.frames import FrameReader, encode_frame
 
-FORMAT_VERSION = 5
+FORMAT_VERSION = 6
 """The version of all files in the directory. Earlier ones are read too: version 1 lacks the status
-"old", the requests of version 2 lack stamps, the log's checksums of version 3 lack a key, and the
-blocks of version 4 take each snapshot at once."""
+"old", the requests of version 2 lack stamps, the log's checksums of version 3 lack a key, the
+blocks of version 4 take each snapshot at once, and version 5 keeps no replaced logs."""
 
 GENESIS_NAME = "genesis"
 

@@ -11,7 +11,7 @@ from gact.crypto.hashing import DIGEST_BYTES, hash_fields
 from gact.transport.packets import Packet, ProtocolError
 
 PROTOCOL_NAME = b"gact"
-_PROTOCOL_ID = PROTOCOL_NAME + b"\x04"  # the last byte is the version
+_PROTOCOL_ID = PROTOCOL_NAME + b"\x05"  # the last byte is the version
 _NONCE_BYTES = 16
 _MAC_BYTES = 16
 _ADDRESS_BYTES = 4
