@@ -155,6 +155,17 @@ def test_versions_that_extend_one_mempool_do_not_change_each_other():
     ]
 
 
+@pytest.mark.parametrize("index", [1, 2])
+def test_former_owners_request_replaces_none_that_extends_the_tip(index):
+    current, former = sign_chain(0, 4), sign_chain(0, 4, nonce=1)
+    submit = tabulate_submits(CONTENT, [(0, Submit((former[index],), 0, 0, 0))])
+    heads = pack_heads(NO_HEADS), pack_heads((get_head(current[1]), *NO_HEADS[1:]))
+    mempool, _ = create_mempool(current).add_requests(
+        NETWORK.shared, submit.submits, submit.requests, *heads, 0
+    )
+    assert list(list_requests(mempool)) == current
+
+
 def test_conflicting_head_removes_all_requests():
     heads = pack_heads([SessionHead(2, b"x" * 32), *NO_HEADS[1:]])
     assert not list_requests(create_mempool(sign_chain(0, 5)).remove_committed(heads, heads, 0))

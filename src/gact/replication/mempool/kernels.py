@@ -101,6 +101,15 @@ def admit_requests(
                 rows, indexes[position] * WIDTH + request_row.DIGEST, new, row + request_row.DIGEST
             ):
                 continue
+            if is_held and next_sequence < sequence <= tip_sequence + 1:
+                # A former owner's request must not cut a held chain that extends the tip.
+                end = position
+                while end < count - 1 and get_field(indexes[end], SEQUENCE) <= tip_sequence:
+                    end += 1
+                if _extends_head(rows, indexes[end] * WIDTH, tip_heads) and not _extends_head(
+                    new, row, tip_heads
+                ):
+                    continue
             is_next, is_gap = sequence == next_sequence, sequence > known_sequence + 1
             if position > start and get_field(indexes[position - 1], SEQUENCE) == sequence - 1:
                 # Any node can forward a former owner's request, which must not cut a held chain.
