@@ -164,7 +164,7 @@ def test_older_backup_does_not_excuse_a_truncated_one(tmp_path, directory):
 def test_backup_of_a_later_epoch_is_refused_without_its_checkpoint(directory):
     path = recover_cluster(ClusterDirectory(directory), [], False).cluster.get_data_directory(0)
     (path / "checkpoint").unlink()
-    with pytest.raises(InputError, match="without the checkpoint: 0"):
+    with pytest.raises(InputError, match="damaged: 0"):
         restore_cluster(directory, [path], True)
 
 
@@ -281,4 +281,12 @@ def test_old_data_is_damaged_without_an_earlier_segment(directory):
     for segment in earlier_segments:
         segment.unlink()
     with pytest.raises(InputError, match="damaged: 0"):
+        restore_cluster(directory, [path], True)
+
+
+def test_acceptance_does_not_outlive_a_start_into_a_later_backup(directory):
+    (directory / "nodes/0/accept-incomplete").touch()
+    path = start_without_signing_record(directory, 0)
+    halve_content(max(path.glob("log-*")))
+    with pytest.raises(InputError, match="backups are incomplete"):
         restore_cluster(directory, [path], True)

@@ -1,6 +1,7 @@
 """Data of an earlier release starts only if its epoch is known to have one history."""
 
 import shutil
+from collections import Counter
 from contextlib import ExitStack, closing, nullcontext
 from unittest.mock import patch
 
@@ -8,13 +9,14 @@ import pytest
 from msgspec.structs import replace
 
 from gact.errors import InputError
-from gact.replication.records import SafetyRecord
+from gact.replication.records import RecoveredState, SafetyRecord
 from gact.runtime.launcher.jobs import NodeJob
 from gact.runtime.launcher.node_disks import initialize_disk
 from gact.standing import history_check
 from gact.standing.cluster import fence_cluster, run_foreground_node
 from gact.standing.recovery.commands import recover_cluster, restore_cluster
 from gact.storage.disk import DiskDirectory
+from gact.storage.files import StorageError
 from gact.storage.inspection import read_disk
 from gact.storage.signing import SignedRounds, SigningRecord
 from gact.storage.signing_file import SigningFile
@@ -190,7 +192,22 @@ def test_data_with_the_unrecorded_votes_of_a_crash_starts(cluster, unrecorded_co
         run_start_checks(cluster, node)
 
 
-def test_crashed_node_starts_beside_peers_whose_disks_advance_during_the_check(cluster):
+@pytest.mark.parametrize("failure_count", [0, 2])
+def test_crashed_node_starts_beside_peers_whose_disks_advance_during_the_check(
+    cluster, monkeypatch, failure_count
+):
+    """A read of a running node's files can miss a renamed one, or get a segment in two states."""
+    read_counts = Counter()
+
+    def read_changing_disk(path, identity, signed):
+        read_counts[path] += 1
+        if path.name == "0" or read_counts[path] > failure_count:
+            return read_disk(path, identity, signed)
+        if read_counts[path] == 1:
+            raise StorageError(f"cannot read {path}: No such file or directory")
+        return RecoveredState("damaged")
+
+    monkeypatch.setattr("gact.standing.recovery.disks.read_disk", read_changing_disk)
     network = run_scripted_history(cluster, [b"value"], 20)
     for node in range(4):
         write_disk(cluster, network, node)

@@ -4,11 +4,13 @@ from concurrent.futures import ThreadPoolExecutor
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
 from gact.errors import InputError, VersionError
 from gact.replication.messages.blocks import Proposal
 from gact.replication.records import RecoveredState
 from gact.storage import damage, disk, genesis
+from gact.storage.checkpoints import StoredCheckpoint, write_checkpoint
 from gact.storage.disk import DiskDirectory
 from gact.storage.files import StorageError, join_extents
 from gact.storage.memory import MemoryDirectory
@@ -258,3 +260,19 @@ def test_simulated_nodes_recover_shared_objects():
     assert states[0].records[1] == proposal
     assert states[0].records[1] is states[1].records[1]
     assert states[0].checkpoint.snapshot.chunks[-1] is checkpoint.snapshot.chunks[-1]
+
+
+@pytest.mark.parametrize(("first_round", "expected"), [(3, "intact"), (9, "damaged")])
+def test_deleted_checkpoint_is_a_loss_unless_the_log_has_every_block(
+    store, directory, first_round, expected
+):
+    """A fetched snapshot, unlike the node's own, leaves a gap in the first segment."""
+    append_rounds(store, [1, 2, first_round])
+    proposal = build_proposal(first_round + 1)
+    execution = replace(proposal.header.execution, snapshot_height=first_round - 1)
+    store.append(replace(proposal, header=replace(proposal.header, execution=execution)))
+    store.sync()
+    write_checkpoint(directory, StoredCheckpoint(build_checkpoint(8), build_safety(2), 0))
+    assert recover_state(directory).status == "intact"
+    directory.remove_file("checkpoint")
+    assert recover_state(directory).status == expected

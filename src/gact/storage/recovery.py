@@ -8,7 +8,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from gact.errors import InputError
-from gact.replication.records import DiskStatus, LogRecord, RecoveredState, SafetyRecord
+from gact.replication.records import Checkpoint, DiskStatus, LogRecord, RecoveredState, SafetyRecord
 from gact.storage.checkpoints import CHECKPOINT_NAME, read_checkpoint
 from gact.storage.conflicts import CONFLICT_NAME, read_conflict
 from gact.storage.disk import MIN_PADDING_BYTES
@@ -33,6 +33,7 @@ from gact.storage.segments import (
 )
 from gact.storage.signing import SignedRounds
 
+ACCEPTANCE_NAME = "accept-incomplete"  # the operator's, for one backup and not for later ones
 MARKER_NONCE_BYTES = 12
 _MAX_UNRECORDED_VOTE_COUNT = 4  # a crash explains one, and a damaged slot of the record another
 
@@ -65,7 +66,7 @@ def recover_directory(
             f"{genesis.identity.hex()!r}, expected {identity.hex()!r}"
         )
     stored = read_checkpoint(directory) if CHECKPOINT_NAME in names else None
-    first_segment = stored.first_segment if stored else 0
+    checkpoint, first_segment = (stored.checkpoint, stored.first_segment) if stored else (None, 0)
     indexes = list_segment_indexes(names)
     segments = {
         index: scan_segment(directory.read_file(format_segment_name(index)), index)
@@ -95,6 +96,8 @@ def recover_directory(
     segments = segments or {first_segment: scan_segment((), first_segment)}
     records: list[LogRecord] = [stored.safety] if stored else []
     records += [record for scan in segments.values() for record in scan.records]
+    if not findings and _lacks_snapshot(records, checkpoint):
+        findings.append(f"{CHECKPOINT_NAME} is missing, or older than the log")
     safety_records = (record for record in records if isinstance(record, SafetyRecord))
     rounds = reduce(SignedRounds.add_record, safety_records, SignedRounds())
     all_rounds = rounds.merge(signed or rounds)
@@ -122,8 +125,9 @@ def recover_directory(
         # The checkpoint's rename must be durable before the segments that it replaces are removed.
         directory.sync()
     obsolete = [format_segment_name(index) for index in indexes if index not in segments]
-    obsolete += [CHECKPOINT_NAME + TEMPORARY_SUFFIX] + ([] if stored else [CHECKPOINT_NAME])
-    checkpoint, conflict = stored.checkpoint if stored else None, ""
+    obsolete += [ACCEPTANCE_NAME, CHECKPOINT_NAME + TEMPORARY_SUFFIX]
+    obsolete += [] if stored else [CHECKPOINT_NAME]
+    conflict = ""
     if CONFLICT_NAME in names:
         conflict = read_conflict(directory, checkpoint.snapshot.height if checkpoint else 0)
         if not conflict:
@@ -192,6 +196,20 @@ def _has_damaged_synced_record(scan: SegmentScan, index: int, marker_nonce: byte
     keys = {scan.checksum_key, StartMarker(marker_nonce, index).derive_checksum_key()}
     markers = [bind_frame(encode_marker(marker_nonce, index), key) for key in keys]
     return any(marker.data in scan.remainder for marker in markers)
+
+
+def find_missing_heights(records: Sequence[LogRecord], checkpoint: Checkpoint | None) -> set[int]:
+    """A proposal is stored after its parent, or after a checkpoint that replaces the parent."""
+    heights = {item.header.height for item in records if not isinstance(item, SafetyRecord)}
+    min_height = checkpoint.snapshot.height + 1 if checkpoint else 1
+    return {height - 1 for height in heights if height > min_height} - heights
+
+
+def _lacks_snapshot(records: Sequence[LogRecord], checkpoint: Checkpoint | None) -> bool:
+    """Return whether the log resumes after a snapshot that it names, but `checkpoint` is not."""
+    headers = (item.header for item in records if not isinstance(item, SafetyRecord))
+    snapshot_height = max((header.execution.snapshot_height for header in headers), default=0)
+    return any(height <= snapshot_height for height in find_missing_heights(records, checkpoint))
 
 
 def _lacks_checkpoint_vote(segments: dict[int, SegmentScan], voted_round: int) -> bool:

@@ -11,7 +11,6 @@ from gact.consensus.restart.epochs import (
     SurvivingBlocks,
 )
 from gact.errors import InputError
-from gact.replication.records import RecoveredState, SafetyRecord
 from gact.standing.first_start import read_initial_state
 from gact.standing.recovery.disk_copies import (
     DiskCopy,
@@ -31,12 +30,11 @@ from gact.storage.inspection import (
     has_store,
     was_log_complete,
 )
+from gact.storage.recovery import ACCEPTANCE_NAME, find_missing_heights
 from gact.storage.signing import SignedRounds
 from gact.transport.membership import (
     ClusterDirectory,
 )
-
-_ACCEPTANCE_FILE = "accept-incomplete"
 
 
 def read_backups(
@@ -72,9 +70,9 @@ def read_backups(
             status = "intact"
         if status == "intact" and not has_log_end(disk.path):
             status = TRUNCATED_STATUS
-        elif state and status == "intact" and _lacks_checkpoint(state):
+        elif state and status == "intact" and find_missing_heights(state.records, state.checkpoint):
             status = "without the checkpoint"
-        if status != "intact" and not (disk.path / _ACCEPTANCE_FILE).exists():
+        if status != "intact" and not (disk.path / ACCEPTANCE_NAME).exists():
             refusals.append(f"{disk.path}: {status}")
         if statuses[disk.node] != "intact":
             statuses[disk.node] = status
@@ -92,15 +90,8 @@ def read_backups(
     if refusals:
         message = (
             "Nothing was changed: these backups are incomplete. Leave each one out, or create an "
-            f"empty file {_ACCEPTANCE_FILE} in it to use its readable part. That is all of it "
+            f"empty file {ACCEPTANCE_NAME} in it to use its readable part. That is all of it "
             "if version 0.2.0 or earlier stopped the node before its first write after a start."
         )
         raise InputError("\n".join([*summarize_disks(statuses, kept), *refusals, message]))
     return statuses, source_epoch, kept
-
-
-def _lacks_checkpoint(state: RecoveredState) -> bool:
-    """A proposal is stored after its parent, or after a checkpoint that replaces the parent."""
-    heights = {item.header.height for item in state.records if not isinstance(item, SafetyRecord)}
-    first_height = state.checkpoint.snapshot.height + 1 if state.checkpoint else 1
-    return any(height > first_height and height - 1 not in heights for height in heights)

@@ -35,6 +35,7 @@ from gact.storage.files import StorageError
 from gact.storage.inspection import (
     has_log_end,
     read_disk,
+    read_disk_status,
     read_identity,
 )
 from gact.storage.recovery import has_unrecorded_votes
@@ -49,6 +50,7 @@ STALE_STATUS = "behind the node's own votes"
 UNRECORDED_STATUS = "without a signing record"
 TRUNCATED_STATUS = "without the end of the log"
 UNFENCED_STATUS = "copied before `down --fence`"
+_MAX_RUNNING_READ_COUNT = 16  # a read that overlaps a checkpoint or a new segment looks like damage
 
 
 class DiskSummary(NamedTuple):
@@ -100,11 +102,15 @@ def read_disks(
     original_nodes: set[int] = set()  # whose intact disks are not copies
     for disk in files.disks:
         signed = signed_rounds.get(disk.node)
-        state = read_copy(disk, cluster.get_disk_identity(disk.node), signed or SignedRounds())
+        is_running = disk.node in running_nodes
+        for _ in range(_MAX_RUNNING_READ_COUNT if is_running else 1):
+            state = read_copy(disk, cluster.get_disk_identity(disk.node), signed or SignedRounds())
+            if state and state.status == read_disk_status(disk.path):
+                break
         status: str = state.status if state else "unreadable"
         if status == "intact" and disk.is_stale:
             status = "copied from another host"
-        elif state and status == "intact" and _hides_truncation(disk, state):
+        elif state and status == "intact" and not is_running and _hides_truncation(disk, state):
             status = TRUNCATED_STATUS
         elif status == "intact" and not (
             disk.node in current_rounds or _needs_no_record(cluster, disk, current_paths)
@@ -113,7 +119,7 @@ def read_disks(
             status = UNRECORDED_STATUS if is_fenced and not signed else UNFENCED_STATUS
         elif state and status == "intact" and (current := current_rounds.get(disk.node)):
             is_ahead = has_unrecorded_votes(state.records, current)
-            status = UNRECORDED_STATUS if is_ahead and disk.node not in running_nodes else status
+            status = UNRECORDED_STATUS if is_ahead and not is_running else status
         if statuses[disk.node] != "intact":
             statuses[disk.node] = status
         if state:
