@@ -45,8 +45,18 @@ the QC of an offer whose anchor is missing, once the restart query has ended.
 
 **4. At most f nodes say that they have stopped or were rolled back.** By induction no correct node stops, so each `ConflictNotice` is from a faulty
 node. A node counts rollbacks only while it is *suspect*: it has not rejoined, a QC has shown it a forgotten vote, and it needs a snapshot.
-It counts itself, and the replies to its own nonces. So each counted node was faulty during this one restart, and hosts that are restored
+It counts itself, and the replies to its own nonce. So each counted node was faulty during this one restart, and hosts that are restored
 one after another are not added up. For f ≥ 2, this takes f + 1 faults during one restart for f + 1 at once.
+
+## A suspect
+
+A suspect's disk equals that of a node which has committed since its rollback. So it asks all nodes, and fetches no snapshot until it knows more.
+A peer *holds* the chain if it has the suspect's highest QC's block, and has voted for a block at or below its tip since its last fetched snapshot.
+
+- If n − q + 1 peers hold it, every quorum has one of them, so none has committed anything else. The suspect catches up. Within f this happens: the
+  last QC has q − f ≥ n − q + 1 correct voters, and the correct nodes continue without the suspect.
+- If more than f nodes are faulty, and q lack the chain, it stops.
+- Otherwise it keeps its log and asks again. Nothing has to survive a restart.
 
 ## What it detects beyond f
 
@@ -54,9 +64,9 @@ A quorum L was rolled back, and has committed a put. The abandoned history has a
 nodes of L. Its blocks either contradict invariant 1 or 2, or are pruned, so that a node of L needs a snapshot to vote in it.
 
 - A node of S that has rejoined stops at that QC, by invariant 3.
-- One that has restarted stops too, if its query has ended without that QC. Otherwise it becomes suspect, and answers no query. It then needs q
-  answers from the others, or a reply from each one. Its query follows its QC, so each node of S replies that it was rolled back.
-- For n ≤ 3f + 2, q = n − f. So the others are no quorum, nothing more is certified, and the suspects count f + 1.
+- One that has restarted stops too, if its query has ended without that QC. Otherwise it becomes suspect. Only the n − q nodes outside L can
+  hold the chain, so it waits, and stops once the nodes of L have answered.
+- For n ≤ 3f + 2, q = n − f. So the nodes outside S are no quorum, and nothing more is certified.
 - For n = 3f + 3, the others are a quorum. The nodes of S tell them, and f + 1 notices stop any node. A process stays, and repeats its notice, while
   it knows of f + 1 stopped nodes and the rest is a quorum. Otherwise it exits after two base timeouts. Each later start repeats this.
 
@@ -81,7 +91,8 @@ The same holds for any n if S is rolled back once more, or loses its disks.
 | Compare only committed blocks | Reasoned: a halted Simplex chain can end before any header proves the commit. Invariant 2 stays, with the right round. |
 | Stop at any forgotten vote | One restored host is within f, and must catch up. |
 | Invariant 3 for rejoined nodes only | Built first. A restart of all hosts, the likeliest order, then lost the put in service, at every n. Hence the suspects. |
-| Suspects count only the replies to their restart query | Built next. At n = 9, one node stopped, and the queries of the other two ended on a quorum's answers. A suspect now asks all nodes once. |
+| A suspect installs the snapshot, and stops if f others say that they were rolled back | Built next, in 01766342. A model that attacked it found two bugs. One restored host of three stopped a healthy quorum, and `recover` advised its stale image. And suspects that installed and restarted in turn forgot their suspicion. |
+| A peer holds the chain if it has voted since its snapshot | Failed in 1 of 5,000 schedules: a node of L voted for a child of the abandoned tip, which needs no quorum. |
 | Wait for n − f nodes before each snapshot | Not built. It closes the order above, but a cluster of three hosts could then not use a snapshot while one is down. |
 | An accumulator of block digests in each header | Not built. It would link every snapshot, but changes headers and snapshots, and each node would keep a digest per block for ever. |
 
@@ -89,9 +100,10 @@ The same holds for any n if S is rolled back once more, or loses its disks.
 
 ## Cost
 
-- If more than f hosts return to images that are a snapshot behind a surviving host, the cluster now halts for a `recover`, even if they have
+- If a quorum of nodes returns to images that are a snapshot behind a surviving host, the cluster now halts for a `recover`, even if they have
   not run. Their disks do not show that. Within reach of blocks, they still catch up.
-- A standing node copies its data once per fetched snapshot, and keeps two such copies, and each one of a suspect.
+- A suspect waits for n − q + 1 peers, and starts its download up to a quarter of a base timeout later.
+- A standing node copies its data once per fetched snapshot, and keeps two such copies.
 - Frames have version 5, because a node of 0.4.0 would count no notice. So all nodes and clients upgrade together. A node's data has version 6.
 
 ## Tests

@@ -1,12 +1,13 @@
 """When a node concludes that a peer has another log, and what it does then."""
 
+from copy import deepcopy
 from random import Random
 
 import pytest
 
 from gact.core.effects import ExitProcess, Transmission
 from gact.replication import conflicts
-from gact.replication.messages.restart import ConflictNotice
+from gact.replication.messages.restart import ConflictNotice, RollbackQuery
 from tests.support.conflict_schedules import (
     has_put,
     list_stopped_nodes,
@@ -95,3 +96,36 @@ def test_restarted_node_with_a_conflict_sends_only_notices_and_exits():
     }
     assert network.list_effects(ExitProcess) == [ExitProcess()]
     assert network.get_height(0) <= height < network.get_height(1) - 10
+
+
+@pytest.mark.parametrize("is_restart", [False, True])
+@pytest.mark.parametrize(("node_count", "restored_count"), [(4, 2), (6, 2), (9, 3)])
+def test_restored_host_catches_up_if_no_quorum_can_have_run_with_it(
+    node_count, restored_count, is_restart
+):
+    network = ScriptedNetwork(node_count, snapshot_interval_block_count=8)
+    network.run_until_commits(2)
+    images, restored_nodes = deepcopy(network.disks), range(restored_count)
+    network.run_until_commits(30)
+    network.run_for(0.1)
+    for node in range(node_count) if is_restart else restored_nodes:
+        network.disks[node] = images[node] if node in restored_nodes else network.disks[node]
+        network.start_node(node)
+    network.run_until_commits(2)
+    assert all(network.list_sent(RollbackQuery, node) for node in restored_nodes)
+    assert not list_stopped_nodes(network) and not network.has_fork()
+
+
+def test_restored_nodes_keep_their_log_if_they_meet_the_abandoned_one_in_turn():
+    network, put = start_abandoned_history(4)
+    for node in range(3):
+        network.stop_node(node)
+    for node in range(3):
+        network.start_node(node)
+        network.run_for(10)
+        network.stop_node(node)
+    for node in (2, 1, 0):
+        network.start_node(node)
+    network.run_for(10)
+    assert list_stopped_nodes(network) == [0, 1, 2, 3]
+    assert has_put(network, 0, put) and has_put(network, 1, put)

@@ -58,7 +58,7 @@ def build_hidden_conflict(cluster):
     return network
 
 
-@pytest.mark.parametrize("index", [1, 5, 9, 11])
+@pytest.mark.parametrize("index", [1, 5, 11, 949, 2277])
 def test_put_survives_a_schedule_that_rolls_back_a_quorum(index):
     assert run_schedule(index) == "reported"
 
@@ -89,6 +89,17 @@ def test_recovery_reads_the_conflicts_of_0_4_0_which_kept_no_replaced_log(cluste
     assert PUT_VALUE in recover_as_printed(cluster)
 
 
+def test_recovery_does_not_count_a_node_that_a_snapshot_has_moved_to_the_highest_chain(cluster):
+    network = build_hidden_conflict(cluster)
+    for node in (0, 1):
+        network.stop_node(node)
+    network.start_node(3)
+    network.run_for(10)
+    assert network.disks[2].replaced and not list_stopped_nodes(network)
+    write_disks(cluster, network)
+    assert PUT_VALUE in recover_as_printed(cluster)
+
+
 def test_recovery_without_the_other_history_needs_a_confirmation(cluster):
     write_disks(cluster, run_scripted_history(cluster, [b"value"], 14))
     write_legacy_conflict(cluster, 0, LEGACY_VOTE)
@@ -104,11 +115,11 @@ def test_log_that_a_snapshot_replaced_within_one_history_needs_no_confirmation(c
     network.start_node(0)
     network.run_until_commits(2, 600)
     write_disks(cluster, network)
-    (log,) = list_replaced_logs(cluster.get_data_directory(0), 0)
+    (path,) = list_replaced_logs(cluster.get_data_directory(0), 0)
     backup = shutil.copytree(cluster.get_data_directory(0), tmp_path / "backup" / "0")
     assert b"later" in read_initial_snapshot(recover_cluster(cluster, [], False))
     assert b"later" in read_initial_snapshot(restore_cluster(cluster.path, [backup.parent], True))
-    assert b"earlier" in read_initial_snapshot(restore_cluster(cluster.path, [log.path], True))
+    assert b"earlier" in read_initial_snapshot(restore_cluster(cluster.path, [path], True))
 
 
 @pytest.mark.parametrize(

@@ -182,9 +182,9 @@ def run_host_rollbacks(random, node_count, protocol):
             return "reported" if list_stopped_nodes(network) else "recovered"
         assert is_undetectable, "`recover` has dropped the put"
         paths = [
-            [log.path]
+            [path]
             for node in range(node_count)
-            for log in list_replaced_logs(cluster.get_data_directory(node), node)
+            for path in list_replaced_logs(cluster.get_data_directory(node), node)
         ]
         assert _restore_each(cluster, paths), "no disk has kept the put"
         return "undetectable"
@@ -205,6 +205,8 @@ def _return_hosts(random, network):
     writers = absent_nodes + random.sample(restored_nodes, config.quorum - size)
     block_count, is_hidden = random.choice([2, 12, 30]), random.random() < 0.7
     put = put_beside_abandoned_history(network, writers, restored_nodes, block_count, is_hidden)
+    records = network.disks[absent_nodes[0]].records
+    abandoned_round = max(item.header.round for item in records if isinstance(item, Proposal))
     disturbed_count = random.choice([0, 0, 0, size, len(restored_nodes)])
     disturbed_nodes = random.sample(restored_nodes, disturbed_count)
     is_restart = random.random() < 0.5
@@ -222,7 +224,10 @@ def _return_hosts(random, network):
         network.run_for(10)
         assert list(map(network.get_height, nodes)) == heights, "a quorum still commits"
     elif not is_undetectable:
-        assert all(has_put(network, node, put) for node in restored_nodes), "the put is lost"
+        # Each quorum has a restored node. It may fetch the abandoned history, but not extend it.
+        nodes_without_put = [node for node in restored_nodes if not has_put(network, node, put)]
+        tips = [network.get_replica(node).tree.tip for node in nodes_without_put]
+        assert all(tip.round <= abandoned_round for tip in tips), "the put is lost"
     return is_undetectable and not list_stopped_nodes(network)
 
 

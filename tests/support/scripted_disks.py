@@ -42,7 +42,7 @@ def write_disk(cluster, network, node):
     for effect, replaced in disk.replaced:
         _write_store(cluster, replaced, node)
         snapshot_round = effect.checkpoint.offer.anchor.round
-        keep_replaced_log(path, node, snapshot_round, effect.replaced.has_forgotten_vote)
+        keep_replaced_log(path, node, snapshot_round)
         erase_files(DiskDirectory(path))
     _write_store(cluster, disk, node)
     if disk.conflict:

@@ -229,7 +229,7 @@ class ScriptedNetwork:
             elif isinstance(effect, effects.Persist):
                 disk.records.append(effect.record)
             elif isinstance(effect, SaveCheckpoint):
-                if effect.replaced:
+                if effect.replaces_votes:
                     disk.replaced.append(
                         (
                             effect,

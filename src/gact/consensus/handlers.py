@@ -6,7 +6,7 @@ from gact.consensus.restart import notices
 from gact.consensus.restart import poll as restart_poll
 from gact.consensus.restart.query_limit import admit_query
 from gact.core.effects import Send
-from gact.replication import chain
+from gact.replication import chain, conflicts
 from gact.replication.messages.blocks import Certificates, Header, Proposal
 from gact.replication.messages.payloads import PayloadQuery, PayloadResponse, Piece, PieceQuery
 from gact.replication.messages.restart import (
@@ -18,6 +18,8 @@ from gact.replication.messages.restart import (
     PollResult,
     RestartAnswer,
     RestartQuery,
+    RollbackAnswer,
+    RollbackQuery,
 )
 from gact.replication.messages.rounds import (
     AbstentionNotice,
@@ -225,11 +227,16 @@ def _handle_restart_answer(replica: Replica, answer: RestartAnswer) -> None:
 
 
 def _handle_lost_disk_query(replica: Replica, query: LostDiskQuery) -> None:
-    state = replica.restart
-    is_faulty = state.is_suspect or not state.may_sign
-    if len(query.nonce) <= _MAX_NONCE_BYTES and is_faulty and admit_query(replica):
-        notice = LostDiskNotice(query.nonce, state.is_suspect or state.is_rolled_back)
+    is_answerable = len(query.nonce) <= _MAX_NONCE_BYTES and not replica.restart.may_sign
+    if is_answerable and admit_query(replica):
+        notice = LostDiskNotice(query.nonce)
         replica.effects.append(Send(replica.environment.sender, notice))
+
+
+def _handle_rollback_query(replica: Replica, query: RollbackQuery) -> None:
+    if len(query.nonce) <= _MAX_NONCE_BYTES and admit_query(replica):
+        rounds.adopt_certificates(replica, query.certificates)
+        conflicts.answer_query(replica, query)
 
 
 def _handle_poll_query(replica: Replica, query: PollQuery) -> None:
@@ -276,6 +283,8 @@ HANDLERS: Handlers = {
     RestartAnswer: _handle_restart_answer,
     LostDiskQuery: _handle_lost_disk_query,
     LostDiskNotice: restart.record_lost_disk,
+    RollbackQuery: _handle_rollback_query,
+    RollbackAnswer: conflicts.record_answer,
     PollQuery: _handle_poll_query,
     Poll: _handle_poll,
     PollAnswer: _handle_poll_answer,

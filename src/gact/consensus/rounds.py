@@ -9,7 +9,7 @@ from gact.core.effects import Persist, TraceEvent
 from gact.core.environment import Register
 from gact.core.local import get_maximum
 from gact.core.parameters import Trigger
-from gact.replication import chain, sources
+from gact.replication import chain, conflicts, sources
 from gact.replication.mempool.requests import measure_backlog
 from gact.replication.messages.blocks import Certificates
 from gact.replication.messages.rounds import SignalCertificate
@@ -38,6 +38,7 @@ def start_replica(replica: Replica, recovered: RecoveredState, nonce: bytes | No
     chain.apply_qc(replica, replica.entry.high_qc)
     replica.effects.append(TraceEvent("started", replica.tree.committed.height))
     if nonce is not None:
+        conflicts.record_restart(replica, recovered, nonce)
         restart.begin_query(replica, nonce, recovered.status != "intact", recovered.signed_round)
     replica.environment[_VIEW_START] = replica.environment.now_us
     _update_parameters(replica, "start", replica.entry, 0)

@@ -3,6 +3,7 @@
 from gact.consensus import pacemaker, safety_rules, suspicion
 from gact.core.effects import Persist, Send, TraceEvent
 from gact.core.local_parameters import load_nominee
+from gact.replication import conflicts
 from gact.replication.blocks import Block
 from gact.replication.replica import Replica
 from gact.replication.result_limit import has_bounded_results
@@ -25,6 +26,7 @@ def send_vote(replica: Replica, block: Block, parent: Block) -> None:
     except safety_rules.SigningRefusedError:
         return
     pacemaker.record_vote(replica, vote)
+    conflicts.record_vote(replica.environment, parent.round)
     # One sync covers the payload, the parent QC and the vote, before the vote leaves.
     replica.effects += (Persist(record, sync=True), Send(header.proposer, vote))
 

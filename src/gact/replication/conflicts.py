@@ -14,15 +14,16 @@ from typing import NoReturn
 
 from msgspec.structs import replace
 
-from gact.core.effects import Broadcast, TraceEvent
-from gact.core.environment import Environment, Register, Slot, Table
-from gact.core.local import read_exact
+from gact.core.effects import Broadcast, Send, TraceEvent
+from gact.core.environment import NEVER, Environment, Register, Slot, Table
+from gact.core.local import get_minimum, read_exact
 from gact.crypto.bitmaps import has_node
 from gact.replication.block_tree import BlockTree
-from gact.replication.messages.blocks import Header, QuorumCertificate
-from gact.replication.messages.restart import LostDiskQuery
+from gact.replication.messages.blocks import Header, Proposal, QuorumCertificate
+from gact.replication.messages.restart import RollbackAnswer, RollbackQuery
 from gact.replication.messages.sync import SnapshotOffer
 from gact.replication.protocol import ConsensusProtocol
+from gact.replication.records import RecoveredState, SafetyRecord
 from gact.replication.replica import Replica
 
 FORGOTTEN_VOTE = "forgot its vote"
@@ -32,10 +33,13 @@ HAS_SHARED_KEY = Register("has_shared_key")
 """Set by an equivocating node, whose other instances vote with its key."""
 
 
-START_NONCE: Slot[bytes] = Slot("start_nonce", b"")  # of the first restart query
 STOPPED_COUNT = Register("stopped_node_count")
 _HAS_STOPPED = Table("has_stopped_at_conflict")
-_IS_ROLLED_BACK = Table("has_reported_rollback")
+_START_NONCE: Slot[bytes] = Slot("start_nonce", b"")
+_ANSWERS = Table("rollback_answer")  # each peer's latest, or 0
+_HOLDS_CHAIN, _LACKS_CHAIN, _IS_ROLLED_BACK = 1, 2, 3
+# The round of the parent of the first block that the node has voted for since a fetched snapshot.
+_FIRST_LOCK_ROUND = Register("first_lock_round")
 
 
 class ConflictFoundError(Exception):
@@ -94,27 +98,99 @@ def check_own_vote(replica: Replica) -> None:
         _report_forgotten_vote(replica.entry.high_qc)
 
 
-def check_snapshot(replica: Replica, offer: SnapshotOffer) -> None:
-    """Check invariants 3 and 4 before the verified `offer`, whose anchor is missing, is fetched.
+def record_restart(replica: Replica, recovered: RecoveredState, nonce: bytes) -> None:
+    """The disk does not say whether its checkpoint was fetched, so only later votes count."""
+    replica.environment.store_slot(_START_NONCE, nonce)
+    votes = {
+        (item.voted_round, item.certificates.high_qc.block_digest)
+        for item in recovered.records
+        if isinstance(item, SafetyRecord)
+    }
+    headers = (item.header for item in recovered.records if isinstance(item, Proposal))
+    lock_rounds = [
+        header.parent_qc.round
+        for header in headers
+        if header.round > _get_checkpoint_round(replica)
+        and (header.round, header.parent_qc.block_digest) in votes
+    ]
+    replica.environment[_FIRST_LOCK_ROUND] = min(lock_rounds, default=NEVER)
 
-    A rolled-back node cannot tell whether it has committed anything since the rollback. That takes
-    a quorum of such nodes, so the snapshot may replace its log unless f others are faulty too.
+
+def record_vote(environment: Environment, lock_round: int) -> None:
+    environment[_FIRST_LOCK_ROUND] = get_minimum(environment[_FIRST_LOCK_ROUND], lock_round)
+
+
+def clear_votes(environment: Environment) -> None:
+    environment[_FIRST_LOCK_ROUND] = NEVER
+
+
+def has_voted_since_checkpoint(replica: Replica) -> bool:
+    """The voters of a log's last QC have, so a snapshot takes no last copy from another node."""
+    is_recent = replica.safety.locked_round >= max(_get_checkpoint_round(replica), 1)
+    return is_recent and bool(replica.environment[_FIRST_LOCK_ROUND] != NEVER)
+
+
+def _get_checkpoint_round(replica: Replica) -> int:
+    return replica.tree.history[0].proposal.header.round
+
+
+def may_fetch_snapshot(replica: Replica, offer: SnapshotOffer) -> bool:
+    """Check invariant 3 for the verified `offer`, whose anchor is missing.
+
+    A rolled-back node cannot tell whether a quorum has committed on its log since the rollback.
+    It asks, and keeps that log until a node of every quorum holds the other chain by its own votes.
     """
     environment, state = replica.environment, replica.restart
     for qc in (replica.entry.high_qc, offer.qc):
         if not state.has_lost_disk and _has_forgotten_vote(replica, qc):
             if state.nonce is None and qc.round > state.hold_round:
                 _report_forgotten_vote(qc)
-            if not state.is_suspect and has_voted_since_checkpoint(replica):
+            if has_voted_since_checkpoint(replica):
                 replica.restart = replace(state, is_suspect=True)
-                add_rolled_back_node(environment, environment.node_id)
-                replica.effects.append(Broadcast(LostDiskQuery(environment.load_slot(START_NONCE))))
-                check_fault_count(replica)
+    if not _is_waiting(replica):
+        return True
+    nonce = environment.load_slot(_START_NONCE)
+    query = RollbackQuery(nonce, replica.entry.certificates, offer.anchor.round)
+    replica.effects.append(Broadcast(query))
+    check_fault_count(replica)
+    return False
 
 
-def has_voted_since_checkpoint(replica: Replica) -> bool:
-    """The voters of a log's last QC have, so a snapshot takes no last copy from another node."""
-    return replica.safety.locked_round >= max(replica.tree.history[0].proposal.header.round, 1)
+def _is_waiting(replica: Replica) -> bool:
+    if not replica.restart.is_suspect:
+        return False
+    answers = replica.environment.read_table(_ANSWERS)
+    return bool((answers == _HOLDS_CHAIN).sum() < replica.config.blocking_count)
+
+
+def answer_query(replica: Replica, query: RollbackQuery) -> None:
+    """The caller has adopted the certificates of `query`."""
+    state = replica.restart
+    is_rolled_back = not state.has_lost_disk and (
+        state.is_rolled_back
+        or state.is_suspect
+        or _has_forgotten_vote(replica, replica.entry.high_qc)
+    )
+    # A vote for an uncertified block shows nothing: a node of either history can cast it.
+    tip_round = replica.tree.tip.round
+    is_linked = bool(replica.environment[_FIRST_LOCK_ROUND] < tip_round) and not state.has_lost_disk
+    if is_rolled_back:
+        value = _IS_ROLLED_BACK
+    elif not is_linked or tip_round < query.snapshot_round:
+        value = _LACKS_CHAIN
+    elif tip_round >= query.certificates.high_qc.round:
+        value = _HOLDS_CHAIN
+    else:
+        return  # it is still fetching, and will be asked again
+    replica.effects.append(Send(replica.environment.sender, RollbackAnswer(query.nonce, value)))
+
+
+def record_answer(replica: Replica, answer: RollbackAnswer) -> None:
+    environment = replica.environment
+    is_legal = answer.status in (_HOLDS_CHAIN, _LACKS_CHAIN, _IS_ROLLED_BACK)
+    if is_legal and _is_waiting(replica) and answer.nonce == environment.load_slot(_START_NONCE):
+        environment.store_value(_ANSWERS, environment.sender, answer.status)
+        check_fault_count(replica)
 
 
 def _has_forgotten_vote(replica: Replica, qc: QuorumCertificate) -> bool:
@@ -139,19 +215,20 @@ def add_stopped_node(environment: Environment, node: int) -> None:
     environment.store_value(_HAS_STOPPED, node, 1)
 
 
-def add_rolled_back_node(environment: Environment, node: int) -> None:
-    environment.store_value(_IS_ROLLED_BACK, node, 1)
-
-
 def check_fault_count(replica: Replica) -> None:
-    """Rollbacks count only while a snapshot may replace what this node committed after its own."""
-    environment, f = replica.environment, replica.config.f
-    if replica.restart.is_suspect:
-        is_faulty = environment.read_table(_HAS_STOPPED) | environment.read_table(_IS_ROLLED_BACK)
-        if is_faulty.sum() > f:
+    """Check invariant 4. Rollbacks count only once a quorum is known to lack the other chain."""
+    environment, config = replica.environment, replica.config
+    if _is_waiting(replica):
+        answers = environment.read_table(_ANSWERS)
+        is_faulty = (answers == _IS_ROLLED_BACK) | (environment.read_table(_HAS_STOPPED) == 1)
+        is_faulty[read_exact(environment.node_id)] = True
+        lacks_chain = is_faulty | (answers == _LACKS_CHAIN)
+        if is_faulty.sum() > config.f and lacks_chain.sum() >= config.quorum:
             raise ConflictFoundError(
-                f"{FORGOTTEN_VOTE} while f = {f} peers were rolled back or stopped too, so a "
-                "peer's snapshot may lack commands that they have committed since"
+                f"{FORGOTTEN_VOTE}, and a quorum lacks the log that has it, so a peer's snapshot "
+                "may lack commands that this quorum has committed"
             )
-    elif environment[STOPPED_COUNT] > f:
-        raise ConflictFoundError(f"was told of a conflict between logs by more than f = {f} peers")
+    if environment[STOPPED_COUNT] > config.f:
+        raise ConflictFoundError(
+            f"was told of a conflict between logs by more than f = {config.f} peers"
+        )

@@ -1,7 +1,5 @@
 """The effects whose contents a runtime interprets. `gact.core.effects` has the rest."""
 
-from msgspec import Struct
-
 from gact.core.effects import BaseTransmission, Effect
 from gact.core.environment import MessageTable
 from gact.replication.messages.blocks import Proposal
@@ -17,12 +15,6 @@ class Resend(BaseTransmission, frozen=True):
     index: int
 
 
-class ReplacedVotes(Struct, frozen=True):
-    """The node has voted in the log that a fetched snapshot replaces."""
-
-    has_forgotten_vote: bool  # the snapshot's history has a vote of the node that the log lacks
-
-
 class SaveCheckpoint(Effect, frozen=True):
     """Store both values atomically; unless `sync` is set, this may finish in the background.
 
@@ -33,7 +25,7 @@ class SaveCheckpoint(Effect, frozen=True):
     checkpoint: Checkpoint
     safety: SafetyRecord
     sync: bool
-    replaced: ReplacedVotes | None = None  # a standing cluster's node first copies that log
+    replaces_votes: bool = False  # a fetched snapshot does; a standing node first copies its log
 
 
 class ModelledDecoding(Effect, frozen=True):

@@ -21,7 +21,7 @@ from gact.core.effects import (
 from gact.core.environment import NEVER
 from gact.faults.conditions import FaultConditions
 from gact.node.interface import NodeStatus
-from gact.replication.effects import ReplacedVotes, SaveCheckpoint
+from gact.replication.effects import SaveCheckpoint
 from gact.replication.messages.restart import RestartQuery
 from gact.replication.messages.rounds import Vote
 from gact.replication.records import RecoveredState
@@ -287,7 +287,7 @@ async def test_log_is_copied_before_a_snapshot_replaces_it(tmp_path):
     checkpoint.offer.anchor.round, store = 7, process.io.store
     store.hold_files = nullcontext
     store.save_checkpoint = lambda *_: (data_path / "checkpoint").write_text("fetched")
-    effect = SaveCheckpoint(checkpoint, None, sync=True, replaced=ReplacedVotes(False))
+    effect = SaveCheckpoint(checkpoint, None, sync=True, replaces_votes=True)
     process.deliver_event([effect, Send(1, QUERY)])
     await wait_until(process.list_sent_messages)
     assert (data_path / "checkpoint").read_text() == "fetched"

@@ -20,7 +20,6 @@ from gact.core.environment import NEVER, Register, Table, Timer
 from gact.core.local import read_exact
 from gact.crypto.bitmaps import has_node
 from gact.crypto.hashing import hash_fields
-from gact.replication import conflicts
 from gact.replication.messages.restart import LostDiskNotice, LostDiskQuery, PollQuery, RestartQuery
 from gact.replication.replica import Replica, RestartState
 
@@ -46,7 +45,6 @@ def begin_query(replica: Replica, nonce: bytes, has_lost_disk: bool, signed_roun
         is_rejoined=False,
         stored_vote_round=None if has_lost_disk else replica.safety.voted_round,
     )
-    replica.environment.store_slot(conflicts.START_NONCE, nonce)
     replica.safety = safety_rules.suspend_voting(replica.safety)
     _reset_answers(replica)
     send_query(replica)
@@ -79,8 +77,6 @@ def send_query(replica: Replica) -> None:
     has_answered = environment.read_table(_HAS_ANSWERED)
     window = [(node_id + offset) % config.node_count for offset in offsets]
     if peers := tuple(peer for peer in window if not has_answered[peer]):
-        if replica.restart.is_rolled_back:  # a peer that forgot the same QC must not answer
-            replica.effects.append(Multicast(peers, replica.entry.certificates))
         replica.effects.append(Multicast(peers, RestartQuery(nonce)))
         if replica.restart.is_rolled_back:
             replica.effects.append(Multicast(peers, LostDiskQuery(nonce)))
@@ -98,15 +94,8 @@ def record_answer(replica: Replica, nonce: bytes) -> None:
 
 
 def record_lost_disk(replica: Replica, notice: LostDiskNotice) -> None:
-    environment, state = replica.environment, replica.restart
-    if notice.is_rolled_back and notice.nonce in (
-        state.nonce,
-        environment.load_slot(conflicts.START_NONCE),
-    ):
-        conflicts.add_rolled_back_node(environment, environment.sender)
-        conflicts.check_fault_count(replica)
-    if notice.nonce == state.nonce and state.is_rolled_back:
-        environment.store_value(_HAS_LOST_DISK, environment.sender, 1)
+    if notice.nonce == replica.restart.nonce and replica.restart.is_rolled_back:
+        replica.environment.store_value(_HAS_LOST_DISK, replica.environment.sender, 1)
         if _has_enough_answers(replica):
             finish_query(replica, replica.entry.view)
 

@@ -46,9 +46,21 @@ class LostDiskQuery(WireStruct, frozen=True, tag=36):
     nonce: bytes
 
 
-class LostDiskNotice(WireStruct, frozen=True, omit_defaults=True, tag=37):
+class LostDiskNotice(WireStruct, frozen=True, tag=37):
     nonce: bytes
-    is_rolled_back: bool = False  # with its signing record, so its disk looks intact
+
+
+class RollbackQuery(WireStruct, frozen=True, tag=39):
+    """From a rolled-back node, before a snapshot of the certified chain replaces its log."""
+
+    nonce: bytes
+    certificates: Certificates
+    snapshot_round: int
+
+
+class RollbackAnswer(WireStruct, frozen=True, tag=41):
+    nonce: bytes
+    status: int  # 1: it holds that chain by its own votes; 2: it lacks it; 3: it was rolled back
 
 
 class ConflictNotice(WireStruct, frozen=True, tag=38):

@@ -16,6 +16,8 @@ from gact.replication.messages.restart import (
     PollResult,
     RestartAnswer,
     RestartQuery,
+    RollbackAnswer,
+    RollbackQuery,
 )
 from gact.replication.messages.rounds import (
     AbstentionNotice,
@@ -67,6 +69,8 @@ PeerMessage = (
     | LostDiskQuery
     | LostDiskNotice
     | ConflictNotice
+    | RollbackQuery
+    | RollbackAnswer
     | LeaderProbe
     | LeaderProbeAnswer
     | PollQuery

@@ -172,8 +172,9 @@ def continue_download(pool: SourcePool) -> None:
     pool.expire_queries()
     snapshot_transfer.update_transfer(pool)
     conflicts.check_own_vote(replica)
-    if state.offer is not None:
-        conflicts.check_snapshot(replica, state.offer)
+    if state.offer is not None and not conflicts.may_fetch_snapshot(replica, state.offer):
+        _stop_fetching(replica, pool.now_us + replica.config.resend_interval_us)
+        return
     listing.remove_held_payloads(pool)
     _send_queries(pool)
     # Without a pending query, it awaits proposals or excluded sources.

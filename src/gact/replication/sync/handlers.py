@@ -9,7 +9,7 @@ from gact.core.effects import TraceEvent
 from gact.core.local import read_exact
 from gact.crypto.hashing import DIGEST_BYTES
 from gact.replication import chain, conflicts
-from gact.replication.effects import ReplacedVotes, SaveCheckpoint
+from gact.replication.effects import SaveCheckpoint
 from gact.replication.messages.blocks import Certificates
 from gact.replication.messages.sync import (
     MAX_RESPONSE_BLOCK_COUNT,
@@ -112,13 +112,13 @@ def _handle_chunk_response(replica: Replica, response: ChunkResponse) -> None:
 
 def _install_checkpoint(replica: Replica, checkpoint: Checkpoint) -> None:
     has_votes = conflicts.has_voted_since_checkpoint(replica)
-    replaced = ReplacedVotes(replica.restart.is_suspect) if has_votes else None
+    conflicts.clear_votes(replica.environment)
     chain.install_checkpoint(replica, checkpoint)
     replica.effects.append(TraceEvent("snapshot_installed", checkpoint.snapshot.height))
     replica.shared.protocol.adopt_certificates(replica, Certificates(checkpoint.offer.qc, None))
     record = replica.safety.build_record(replica.entry.certificates)
     # The blocks that follow are useless on the disk without this snapshot.
-    replica.effects.append(SaveCheckpoint(checkpoint, record, sync=True, replaced=replaced))
+    replica.effects.append(SaveCheckpoint(checkpoint, record, sync=True, replaces_votes=has_votes))
     chain.link_orphans(replica)
 
 

@@ -137,15 +137,10 @@ class NodeDisk:
         self._checkpoint_thread.shutdown()
 
     def _install_checkpoint(self, effect: SaveCheckpoint) -> None:
-        if self._data_path is not None and effect.replaced is not None:
+        if self._data_path is not None and effect.replaces_votes:
             snapshot_round = effect.checkpoint.offer.anchor.round
             with self._store.hold_files():
-                keep_replaced_log(
-                    self._data_path,
-                    self._node_id,
-                    snapshot_round,
-                    effect.replaced.has_forgotten_vote,
-                )
+                keep_replaced_log(self._data_path, self._node_id, snapshot_round)
         self._store.save_checkpoint(effect.checkpoint, effect.safety)
 
     def _submit_job(

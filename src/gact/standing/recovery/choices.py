@@ -15,7 +15,7 @@ from gact.standing.recovery.histories import (
     DiskHistory,
     compare_histories,
     find_later_history,
-    find_rolled_back_disks,
+    find_rolled_back_nodes,
     has_reported_conflict,
 )
 from gact.storage.signing import SignedRounds
@@ -38,7 +38,7 @@ def execute_last_history(
         raise InputError(_describe_choices(cluster, error.comparison)) from None
     if 0 < len(later) < len(histories):
         kept = execute_last_history(cluster, _merge_disks(cluster, later), later, [])
-    elif not has_reported_conflict(histories, cluster.config.f):
+    elif not has_reported_conflict(histories):
         return kept
     return replace(kept, has_conflict=True)
 
@@ -68,7 +68,6 @@ def _group_histories(
 
 def _describe_choices(cluster: ClusterDirectory, comparison: Comparison) -> str:
     holders, conflicting, unlinked = comparison
-    rolled_back_disks = find_rolled_back_disks(holders + conflicting + unlinked, cluster.config.f)
     lines = [
         f"The disks {'hold' if conflicting else 'may hold'} conflicting histories, and do not "
         "show which one ran last.",
@@ -76,19 +75,20 @@ def _describe_choices(cluster: ClusterDirectory, comparison: Comparison) -> str:
     ]
     for group in _group_histories(cluster, conflicting + unlinked):
         lines.append(f"It may lack the commands of: {_format_paths(group)}")
-        if nodes := {item.disk.node for item in group if item.disk in rolled_back_disks}:
+        if nodes := find_rolled_back_nodes(group):
             command = ["gact", "cluster", "recover", "--directory", str(cluster.path)]
             command += [word for item in group for word in ("--restore", str(item.disk.path))]
             lines.append(
-                f"  These are from after a rollback of {name_nodes(nodes)}. If the cluster has run "
-                f"since that, keep them with: {shlex.join(command)} --accept-data-loss"
+                f"  These are from after a rollback of {name_nodes(nodes)}. Only if their nodes "
+                "have acknowledged commands since, keep those instead of the highest chain with: "
+                f"{shlex.join(command)} --accept-data-loss"
             )
     lines.append(
         "Nothing was changed. If a copy lacks a fence, run `gact cluster down --fence` on every "
         "host, and copy the hosts again. Otherwise, instead of --from, pass --restore for each "
-        "data directory of the history to keep: the one that has run since a rollback or a restore "
-        "by version 0.2.0, or the highest chain if there was neither. Keep the other directories, "
-        "which have the only copies of their commands."
+        "data directory of the history to keep: the one that has acknowledged commands since a "
+        "rollback or a restore by version 0.2.0, or else the highest chain. Keep the other "
+        "directories, which have the only copies of their commands."
     )
     return "\n".join(lines)
 

@@ -155,11 +155,13 @@ def _read_replaced_logs(
 ) -> list[DiskHistory]:
     """Add the logs that snapshots have replaced on `disk` to `blocks`."""
     histories = []
-    for log in list_replaced_logs(disk.path, disk.node):
-        copy = DiskCopy(disk.node, log.path)
+    for path in list_replaced_logs(disk.path, disk.node):
+        copy = DiskCopy(disk.node, path)
         if state := read_copy(copy, cluster.get_disk_identity(disk.node), SignedRounds()):
             blocks.add_disk(state)
-            histories.append(DiskHistory(copy, collect_block_digests(state), False, replaced=log))
+            histories.append(
+                DiskHistory(copy, collect_block_digests(state), False, is_replaced=True)
+            )
     return histories
 
 

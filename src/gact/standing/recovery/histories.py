@@ -4,7 +4,6 @@ The abandoned one may be higher. But a quorum stored the one that ran last, whic
 n - q nodes whose current disks hold another, unless a snapshot has replaced a node's log since.
 """
 
-from collections import defaultdict
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -14,7 +13,6 @@ from gact.consensus.restart.epochs import KeptChain, SurvivingBlocks
 from gact.replication.conflicts import FORGOTTEN_VOTE
 from gact.replication.records import RecoveredState, SafetyRecord
 from gact.standing.recovery.disk_copies import DiskCopy
-from gact.storage.replaced_logs import ReplacedLog
 from gact.transport.membership import Membership
 
 
@@ -23,7 +21,7 @@ class DiskHistory(Struct, frozen=True):
     digests: set[bytes]  # see `collect_block_digests`
     is_current: bool  # by its node's last signing record
     conflict: str = ""  # the finding at which its node has stopped
-    replaced: ReplacedLog | None = None  # None for a node's data directory itself
+    is_replaced: bool = False  # by a snapshot, so this is a copy in the node's data directory
 
 
 class Comparison(NamedTuple):
@@ -66,24 +64,13 @@ def compare_histories(
     return comparison
 
 
-def find_rolled_back_disks(histories: Sequence[DiskHistory], f: int) -> set[DiskCopy]:
-    """Return the disks that may have been written after a rollback of more than f nodes.
-
-    Their nodes have stopped at a vote that they forgot, or a snapshot with that vote has replaced
-    them. Without a stopped node, that snapshot must have replaced f others as well.
-    """
-    disks_by_round = defaultdict(set)
-    for item in histories:
-        if item.replaced and item.replaced.has_forgotten_vote:
-            disks_by_round[item.replaced.snapshot_round].add(item.disk)
-    max_count = 0 if any(item.conflict for item in histories) else f
-    return {item.disk for item in histories if FORGOTTEN_VOTE in item.conflict}.union(
-        *(disks for disks in disks_by_round.values() if len({x.node for x in disks}) > max_count)
-    )
+def find_rolled_back_nodes(histories: Sequence[DiskHistory]) -> set[int]:
+    """Return the nodes that have stopped at a forgotten vote, and may have run since a rollback."""
+    return {item.disk.node for item in histories if FORGOTTEN_VOTE in item.conflict}
 
 
-def has_reported_conflict(histories: Sequence[DiskHistory], f: int) -> bool:
-    return any(item.conflict for item in histories) or bool(find_rolled_back_disks(histories, f))
+def has_reported_conflict(histories: Sequence[DiskHistory]) -> bool:
+    return any(item.conflict for item in histories)
 
 
 def find_later_history(
@@ -102,19 +89,22 @@ def find_later_history(
     config = membership.config
     # Below a checkpoint, a disk of a later history can equal a lagging one. Without a restore in
     # the epoch, such a history needs more than f nodes that have forgotten votes.
-    if not (kept.has_conflict or has_reported_conflict(histories, config.f)):
-        unlinked = [item for item in unlinked if not item.replaced]
+    if not (kept.has_conflict or has_reported_conflict(histories)):
+        replaced = [item for item in unlinked if item.is_replaced]
+        unlinked = [item for item in unlinked if not item.is_replaced]
         if membership.has_single_history:
             suspect_nodes = stale_nodes if len(stale_nodes) > config.f else ()
             unlinked = [
                 item for item in unlinked if item.is_current and item.disk.node in suspect_nodes
             ]
+        if conflicting or unlinked:  # alone, a replaced log is that of a node that has lagged
+            unlinked += replaced
     others = conflicting + unlinked
     # A node that came to `kept` by a snapshot may have left the history that ran last.
-    moved_nodes = {item.disk.node for item in others if item.replaced}
+    moved_nodes = {item.disk.node for item in others if item.is_replaced}
     max_absent_count = config.node_count - config.quorum
     is_kept_last = len(_find_current_nodes(holders) - moved_nodes) > max_absent_count
-    is_kept_last &= find_rolled_back_disks(histories, config.f).isdisjoint(x.disk for x in others)
+    is_kept_last &= not find_rolled_back_nodes(others)
     is_other_last = len(_find_current_nodes(conflicting)) > max_absent_count
     if others and is_kept_last == is_other_last:
         raise AmbiguousHistoryError(Comparison(holders, conflicting, unlinked))
