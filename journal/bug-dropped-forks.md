@@ -28,6 +28,10 @@ the cause, but that process lacks the fork's new random numbers, so it would dro
 **A wrong guess.** At first only forks were retried. A killed advisor of the run itself gives `inconclusive`, which looked
 sufficient. But a campaign without `--fail-on` then exits with 0 where the undisturbed one fails a promise.
 
+**A regression.** The first fix also counted the failure of a fork with a *new* advisor, which starts in the middle of the
+run to try another seed. A model that tested the change showed a sound advisor that calibrates in its first seconds, and was
+now `inconclusive`. Such a failure now screens nine whole pairs, each with its own seed and its faulty-leader forks.
+
 **Tests.** `tests/verdict/test_failed_forks.py`.
 
 **Cost.** A model that kills itself with SIGKILL runs three times. A live run is not repeated: it stays `inconclusive`.

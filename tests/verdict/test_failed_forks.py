@@ -6,6 +6,7 @@ import sys
 
 import psutil
 import pytest
+from msgspec.structs import replace
 
 import gact
 from gact.advisors.hosting.command_session import CommandSession
@@ -13,8 +14,10 @@ from gact.evidence.forks import ForkId, read_forks
 from gact.experiment.runtimes import execute_run
 from gact.experiment.trials import add_trials
 from gact.explore.findings import ERROR, run_for_findings
+from gact.faults.episodes import list_episodes
 from gact.runtime.sim import forks
 from gact.spec.loading import build_experiment
+from gact.spec.simulator import ForksSpec
 from gact.spec.verdict import VerdictSpec
 from gact.verdict.summary import compute_summary, load_summary
 from gact.verdict.trials import add_pair_trials
@@ -119,6 +122,17 @@ def test_model_that_raises_only_in_a_fork_has_failed(tmp_path):
     assert verdict.has_advisor_failed and verdict.advisor["state"] == "ok"
     assert verdict.liveness == verdict.recovery == "inconclusive"
     assert "in the fork 8s-faulty-leader-0" in verdict.reasons["liveness"]
+
+
+def test_model_that_needs_the_start_of_its_run_gets_pairs_for_its_other_seeds(tmp_path):
+    statement = "assert vars(self).setdefault('first_round', observation.round) < 5"
+    spec = build_spec(tmp_path, "python", statement)
+    simulator = replace(spec.simulator, forks=(ForksSpec(start_s=list_episodes(spec)[0].start_s),))
+    spec = replace(spec, simulator=simulator, verdict=VerdictSpec(max_replicate_count=2))
+    verdict = gact.run_experiment(spec, tmp_path / "out", "sim")
+    assert any("-advisor-" in name for name in verdict.trial_digests)
+    assert (verdict.liveness, verdict.has_advisor_failed) == ("unharmed", False)
+    assert verdict.replicate_count == 2
 
 
 def test_model_that_opens_a_log_in_a_call_keeps_its_forks(tmp_path):

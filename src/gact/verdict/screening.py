@@ -116,6 +116,8 @@ class Screening:
         gap = build_metrics(thresholds, spec)["max_commit_gap_ms"]
         self.fork_counts |= plan_advice_forks(pairs[0][0], gap)
         later = {group: count for group, count in planned.items() if group.has_faulty_leader}
+        if pairs[0][0].has_failed_draw:  # only whole runs can try other seeds of this advisor
+            self.run_count = max(self.run_count, _WHOLE_PAIR_TRIAL_COUNTS["sim"])
         if spec.advisor.is_external and spec.advisor.seed is None and self.run_count == 1:
             draws = compare_advisor_draws(pairs[0], self.episodes, planned, thresholds)
             self._missing_draw_ids, self.suspect_id = draws

@@ -23,6 +23,7 @@ from gact.evidence.forks import (
     ADVISOR_FAILURE_PREFIX,
     FAILED_FORKS_KEY,
     REFUSAL_KEY,
+    ForkId,
     list_fork_directories,
 )
 from gact.evidence.integrity import compute_run_digest
@@ -40,7 +41,7 @@ ModeCell = tuple[int, int, int, float]  # a row of modes.parquet
 
 
 class ForkSummary(Struct, frozen=True):
-    name: str
+    id: ForkId
     trace_digest: str
     samples: list[EpisodeSample]
     promises: dict[str, PromiseResult]
@@ -71,6 +72,7 @@ class ArmSummary(Struct, frozen=True, kw_only=True):
     samples: list[EpisodeSample]
     can_fork: bool  # False: it is live, or its advisor cannot be copied
     fork_advisor_failure: str = ""  # describes the first failure of the advisor in a fork
+    has_failed_draw: bool = False  # a new advisor has failed in a fork, perhaps for lack of a past
     failed_forks: dict[str, str] = {}  # the errors of the planned ones that it lacks, by name
     commit_times_us: list[int]  # by height, for the checks of later forks
     commit_rounds: list[int]
@@ -189,21 +191,24 @@ def summarize_fork(
     """Raise GactError if its evidence is damaged."""
     fork = check_fork(directory, past_commit_times_us, thresholds)
     digest, status = fork.manifest.trace.digest, find_advisor_status(directory)
-    return ForkSummary(directory.name, digest, measure_episodes(fork), fork.promises, status)
+    return ForkSummary(fork.id, digest, measure_episodes(fork), fork.promises, status)
 
 
 def add_forks(run: ArmSummary, forks: Iterable[ForkSummary], refusal: object = None) -> ArmSummary:
     """Each fork counts as its run does, also if its advisor has failed.
 
+    No run starts a new advisor in its middle, so the failure of one is not that of the model.
     `refusal` is the stored reason why the run gets no further fork.
     """
     samples, promises, failed_forks = list(run.samples), dict(run.promises), dict(run.failed_forks)
-    failures = [run.fork_advisor_failure]
+    failures, has_failed_draw = [run.fork_advisor_failure], run.has_failed_draw
     for fork in forks:
         samples += fork.samples
-        failed_forks.pop(fork.name, None)
-        if fork.advisor and fork.advisor.has_failed:
-            location = f"in the fork {fork.name}"
+        failed_forks.pop(fork.id.name, None)
+        if fork.advisor and fork.advisor.has_failed and fork.id.advisor_draw > 0:
+            has_failed_draw = True
+        elif fork.advisor and fork.advisor.has_failed:
+            location = f"in the fork {fork.id.name}"
             failures.append(f"{ADVISOR_FAILURE_PREFIX} {location}: {fork.advisor.message}")
         for name, result in fork.promises.items():
             if result.status == "fail" != promises[name].status:
@@ -216,6 +221,7 @@ def add_forks(run: ArmSummary, forks: Iterable[ForkSummary], refusal: object = N
         promises=promises,
         can_fork=run.can_fork and refusal is None,
         fork_advisor_failure=next(filter(None, failures), ""),
+        has_failed_draw=has_failed_draw,
         failed_forks=failed_forks,
     )
 
