@@ -154,3 +154,19 @@ def test_single_entries_give_the_same_schedule_under_any_seed():
 def test_too_many_windows_are_refused(table):
     with pytest.raises(InputError, match="more than 100,000 windows"):
         build_spec(duration_s=600_000, **{table: [{"window_s": [0, 1], "period_s": 0.001}]})
+
+
+@pytest.mark.parametrize(
+    ("node_count", "entries"),
+    [
+        (4, [("random:1", 7, 9), ("random:1", 8, 12), ("2", 9, 12)]),
+        (7, [("random:1", 4, 6), ("random:1", 5, 8), ("0,4", 7, 10), ("random:1", 8, 12)]),
+        (31, [("random:f", 1, 4), ("random:f", 3, 6), ("random:5", 5, 8), ("last:f", 7, 9)]),
+    ],
+)
+def test_draw_keeps_within_f_beside_a_later_fault_that_it_does_not_overlap(node_count, entries):
+    faults = [{"nodes": nodes, "window_s": window_s} for nodes, *window_s in entries]
+    for spec in (build_spec(seed, node_count, faults=faults) for seed in SEEDS):
+        assert count_max_faulty(spec) == spec.cluster.get_f()
+        for item in spec.draw_schedule().faults:
+            assert len(item.nodes) == len(spec.resolve_nodes(item.spec.nodes))

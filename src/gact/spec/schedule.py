@@ -57,6 +57,7 @@ class _Demand:
     drawn_count: int  # of further nodes, until they are drawn
     is_leader: bool = False
     batch_index: int = 0  # of a rolling fault
+    free_nodes: frozenset[int] = frozenset()  # the drawn ones of `nodes`, if f restricts them
 
 
 class _Timeline:
@@ -132,6 +133,7 @@ def draw_schedule(
     timeline = _Timeline([x for x, _ in planned], [x for _, x in planned], node_sets.f)
     indexes = _draw_times(timeline, range(len(byzantine), len(planned)), node_sets.seed)
     _draw_targets(timeline, [*range(len(byzantine)), *indexes], node_sets)
+    _remove_excess(timeline, node_sets.f)
     occurrences = []
     for index in indexes:
         demand = timeline.demands[index]
@@ -282,5 +284,51 @@ def _draw_targets(timeline: _Timeline, indexes: list[int], node_sets: NodeSets) 
                 faulty,
                 limit - len(faulty) - leader_count,
             )
+            if is_restricted:
+                demand.free_nodes = frozenset(nodes) - hit_nodes - demand.nodes
             demand.nodes, demand.drawn_count = frozenset(nodes) - hit_nodes, 0
         hit_nodes |= demand.nodes
+
+
+def _remove_excess(timeline: _Timeline, f: int) -> None:
+    """A draw ignores what its window's later neighbors overlap, so those can end up above f."""
+    if not any(demand.free_nodes for demand in timeline.demands):
+        return
+    indexes = sorted(timeline.is_counted.nonzero()[0].tolist(), key=timeline.starts_s.item)
+    active = list[int]()
+    for index in indexes:
+        start_s = timeline.starts_s.item(index) + _ROUNDING_S
+        active = [*(other for other in active if timeline.ends_s.item(other) > start_s), index]
+        demands = [timeline.demands[other] for other in active]
+        leader_count = sum(demand.is_leader for demand in demands)
+        for node in sorted(frozenset[int]().union(*(demand.free_nodes for demand in demands))):
+            if _count_faulty(demands) + leader_count <= f:
+                break
+            _replace_node(timeline, indexes, active, node)
+
+
+def _replace_node(timeline: _Timeline, indexes: list[int], active: list[int], node: int) -> None:
+    """Replace the drawn `node` by another one of `active`, in the chain of windows that have it.
+
+    The whole chain changes or nothing does, so the number of faulty nodes rises at no time.
+    """
+    demands = timeline.demands
+    holders = [demands[index] for index in active if node in demands[index].nodes]
+    candidates = set[int]().union(*(demands[index].nodes for index in active))
+    candidates.difference_update(*(demand.nodes for demand in holders))
+    if not candidates or any(node not in demand.free_nodes for demand in holders):
+        return
+    chain, end_s, time_s = list[_Demand](), 0.0, timeline.starts_s.item(active[-1])
+    for index in (index for index in indexes if node in demands[index].nodes):
+        if (start_s := timeline.starts_s.item(index)) + _ROUNDING_S >= end_s:
+            if start_s > time_s:
+                break
+            chain = []
+        chain.append(demands[index])
+        end_s = max(end_s, timeline.ends_s.item(index))
+    labels = {demand.labels for demand in chain}  # the batches of a rolling fault are disjoint
+    candidates.difference_update(*(demand.nodes for demand in demands if demand.labels in labels))
+    if candidates and all(node in demand.free_nodes for demand in chain):
+        for demand in chain:
+            demand.nodes ^= {node, min(candidates)}
+            demand.free_nodes ^= {node, min(candidates)}
