@@ -9,6 +9,7 @@ import gact
 from gact.campaign.analysis.findings import compute_findings
 from gact.campaign.outcomes import read_outcomes
 from gact.evidence.documents import write_document
+from gact.evidence.layout import PRUNED_FILE
 from gact.experiment import runner
 from gact.experiment.recheck import recheck_experiment
 from gact.verdict.experiment import read_verdict
@@ -111,6 +112,32 @@ def test_pruned_experiment_is_extended_only_if_it_needs_no_trial(tmp_path):
     assert run_with_limits(tmp_path, max_replicate_count=2).exit_status == 0
     summary = run_with_limits(tmp_path, max_replicate_count=2, max_harm_probability=0.5)
     assert summary.exit_status == 2 and "pruned" in str(summary.errors)
+
+
+def test_new_experiment_repeats_the_pruned_trials_of_its_control(tmp_path):
+    text = f"""{HEADER}
+        set.faults = [{{ kind = "crash", nodes = "1", window_s = [6, 8] }}]
+        set.simulator.forks = [{{ start_s = 2, count = 1 }}]
+        set.advisor.kind = "neutral"
+        sweep."advisor.seed" = [1]
+    """
+    run_with_limits(tmp_path, text, max_harm_probability=0.7)
+    run_gact("prune", tmp_path / "output", "--yes")
+    assert list(tmp_path.glob(f"output/controls/*/trials/*/{PRUNED_FILE}"))
+    run_with_limits(tmp_path, text.replace("[1]", "[1, 2]"), max_harm_probability=0.7)
+    old, new = read_outcomes(tmp_path / "output").outcomes
+    assert recheck_experiment(new.directory).verdict == new.verdict
+    assert recheck_experiment(old.directory).verdict == old.verdict
+
+
+def test_resumption_restores_a_link_that_an_interrupted_extension_changed(tmp_path):
+    run_with_limits(tmp_path, max_harm_probability=0.7)
+    [directory] = tmp_path.glob("output/experiments/*")
+    target = (link := directory / "replicates/1-advised").readlink()
+    link.unlink()
+    link.symlink_to((directory / "replicates/2-advised").readlink())
+    assert run_with_limits(tmp_path, max_harm_probability=0.7).exit_status == 0
+    assert link.readlink() == target
 
 
 @pytest.mark.parametrize("fault", ["failure", "deadline"])

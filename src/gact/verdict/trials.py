@@ -15,6 +15,7 @@ from gact.evidence.layout import (
     ADVISED_DIRECTORY,
     ARM_SUMMARY_FILE,
     CONTROL_DIRECTORY,
+    PRUNED_FILE,
     REFUSAL_FILE,
     TRIALS_DIRECTORY,
     get_pair_paths,
@@ -68,6 +69,9 @@ def add_pair_trials(directories: tuple[Path, Path], pair: Pair, rechecks: bool) 
     advised = _add_trials(directories[0], pair[0], None, rechecks)
     partner_ids = find_partner_ids(pair, _iterate_sampled_ids(advised))
     names = {item.name for item in partner_ids.values()}
+    if not (directories[0] / PRUNED_FILE).exists():  # a new experiment requests these again
+        markers = directories[1].glob(f"{TRIALS_DIRECTORY}/*/{PRUNED_FILE}")
+        names -= {marker.parent.name for marker in markers}
     control = _add_trials(directories[1], pair[1], names, rechecks)
     own_ids = {partner_id: item for item, partner_id in partner_ids.items() if item != partner_id}
     samples = [

@@ -27,6 +27,7 @@ from gact.evidence.layout import (
     ARM_SUMMARY_FILE,
     EXPLANATION_FILE,
     MANIFEST_FILE,
+    PRUNED_FILE,
     REFUSAL_FILE,
     REPLAY_RESULT_FILE,
     TRIALS_DIRECTORY,
@@ -146,7 +147,8 @@ def _iterate_input_paths(job: Job, campaign_directory: Path) -> Iterator[Path]:
             yield from (
                 run / name for name in (MANIFEST_FILE, ARM_SUMMARY_FILE, REPLAY_RESULT_FILE)
             )
-            yield from (trial / ARM_SUMMARY_FILE for trial in list_trial_directories(run))
+            for trial in list_trial_directories(run):
+                yield from (trial / ARM_SUMMARY_FILE, trial / PRUNED_FILE)
             yield run / TRIALS_DIRECTORY / REFUSAL_FILE
         yield directory / VERDICT_FILE
 
