@@ -27,7 +27,8 @@ _OTHER_CHECKERS_RULES = frozenset(("late", "timeout-near-round-time"))
 
 
 class EnvelopeChecker:
-    def __init__(self, manifest: Manifest, findings: Findings) -> None:
+    def __init__(self, manifest: Manifest, findings: Findings, has_past: bool = True) -> None:
+        """Without `has_past`, plug-in rules are not evaluated: they may read earlier rounds."""
         self._protocol = manifest.get_protocol()
         self._rules = HintRules(manifest.spec)
         self._findings = findings
@@ -35,7 +36,7 @@ class EnvelopeChecker:
         names = list(map(get_plugin_name, spec.plugins.rules)) if spec.guard.level == "full" else []
         self._unchecked_rules = _OTHER_CHECKERS_RULES.union(names, ["rule-error"] * bool(names))
         self._plugin_checker = None
-        if names and spec.advisor.kind != "none":
+        if names and has_past and spec.advisor.kind != "none":
             if problem := describe_missing_consent(spec.plugins):
                 findings.note = f"the rules {', '.join(names)} were not evaluated again: {problem}"
             else:

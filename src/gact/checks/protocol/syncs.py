@@ -14,11 +14,16 @@ _FIELDS = {SentProposal: ("proposal", "proposed_round"), SentTimeout: ("timeout"
 
 class SyncChecker:
     def __init__(
-        self, sent_type: type[SentProposal | SentTimeout], node_count: int, findings: Findings
+        self,
+        sent_type: type[SentProposal | SentTimeout],
+        node_count: int,
+        findings: Findings,
+        synced_round: int = 0,
     ) -> None:
+        """Rounds up to `synced_round` may have been synced before the trace begins."""
         self._sent_type = sent_type
         self._findings = findings
-        self._synced_rounds = np.zeros(node_count, np.int64)
+        self._synced_rounds = np.full(node_count, synced_round, np.int64)
         self._sent_proposals: set[tuple[int, SentProposal]] = set()  # with the node
 
     def check_segment(self, segment: Segment) -> None:
