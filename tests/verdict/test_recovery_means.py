@@ -135,6 +135,12 @@ def test_one_slow_recovery_in_one_pair_is_no_harm(summary, time_ms, expected):
     assert assessment.results["recovery"].status == expected
 
 
+def test_mean_of_some_recoveries_says_so(summary):
+    pair = build_pair(summary, "drain_ms", [SLOWER_MS] + [EQUAL_MS] * 8)
+    [harm] = assess_pairs([pair] * 9).harms["recovery"]
+    assert "over only the recoveries that differ materially, is 4,010" in harm.description
+
+
 def test_harmed_mean_is_listed_without_its_single_recoveries(summary):
     assessment = assess_pairs([build_pair(summary, "drain_ms", [SLOWER_MS] * 3)] * 9)
     [harm] = assessment.harms["recovery"]

@@ -88,6 +88,8 @@ def explain_harm(
             output_directory = Path(scratch_directory, "forks")
             pair_directory = rebuild_fork_pair(pair_directory, harm.fork_id, output_directory)
         manifest = read_manifest(pair_directory / ADVISED_DIRECTORY)
+        # A fork that halts outlasts its run.
+        budget.limit_s = max(budget.limit_s, max_arm_count * manifest.end_us / 1e6)
         _Investigation(pair_directory, manifest, harm, budget).fill_explanation(
             explanation, Path(scratch_directory)
         )

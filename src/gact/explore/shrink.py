@@ -45,7 +45,9 @@ def load_shrink_target(directory: Path, finding: str | None) -> tuple[Experiment
     if finding not in arms:
         raise InputError(f"{directory}: --finding {finding!r}; expected one of {', '.join(arms)}")
     run_path = _find_failed_run(directory, verdict, arms[finding], finding)
-    spec = read_manifest(directory / run_path).spec
+    # A replicate's own specification has no forks.
+    simulator = read_manifest(directory / ADVISED_DIRECTORY).spec.simulator
+    spec = replace(read_manifest(directory / run_path).spec, simulator=simulator)
     advisor = rebase_copy(spec.advisor, directory)
     if not os.path.isdir(advisor.directory_path):  # an earlier release's campaign has no link
         advisor = spec.advisor
@@ -63,8 +65,12 @@ def load_shrink_target(directory: Path, finding: str | None) -> tuple[Experiment
 
 
 def _find_failed_run(directory: Path, verdict: Verdict, arm: str, finding: str) -> str:
-    """Return the path of the first run of `arm` that fails the promise `finding`, or else `arm`."""
-    if finding.startswith(HARM_PREFIX) or not verdict.replicate_count:
+    """Return the path of the first run of `arm` that shows `finding`, or else `arm`."""
+    if finding.startswith(HARM_PREFIX):
+        harms = (x for x in verdict.harms if HARM_PREFIX + x.dimension == finding)
+        index = min(harms, key=lambda harm: not harm.is_confirmed).pair_index
+        return get_pair_paths(index)[0] if index else arm
+    if not verdict.replicate_count:
         return arm
     pairs = map(get_pair_paths, range(1, verdict.replicate_count + 1))
     for path in (arm, *(pair[arm == CONTROL_DIRECTORY] for pair in pairs)):
@@ -90,14 +96,18 @@ def shrink_spec(
         TemporaryDirectory(prefix="gact-shrink-") as cache,
         open_workers(batch_size) as map_function,
     ):
-        findings = run_for_findings(spec, finding.startswith(HARM_PREFIX), runtime, cache)
+        with_harm = finding.startswith(HARM_PREFIX)
+        findings = run_for_findings(spec, with_harm, runtime, cache)
+        if finding not in findings and not with_harm and runtime == "sim":
+            with_harm = True  # a promise may fail only in the forks of a verdict
+            findings = run_for_findings(spec, with_harm, runtime, cache)
         if finding not in findings:
             raise RunError(
                 f"{finding} does not recur with runtime = {runtime!r}; a live run may depend on "
                 "its timing, which --runtime live keeps"
             )
         is_exception = findings[finding].startswith(EXCEPTION_PREFIX)
-        check_spec = partial(_has_finding, finding, is_exception, runtime, cache)
+        check_spec = partial(_has_finding, finding, is_exception, with_harm, runtime, cache)
         candidates, start, offset = list_reductions(spec), 0, 0
         while start < len(candidates):
             if report_progress is not None:
@@ -122,11 +132,16 @@ def format_shrunk_spec(spec: ExperimentSpec, path: Path) -> str:
 
 
 def _has_finding(
-    finding: str, is_exception: bool, runtime: Runtime, cache_directory: str, spec: ExperimentSpec
+    finding: str,
+    is_exception: bool,
+    with_harm: bool,
+    runtime: Runtime,
+    cache_directory: str,
+    spec: ExperimentSpec,
 ) -> bool:
     """A plug-in may raise because `spec` lacks a part of the original experiment."""
     try:
-        findings = run_for_findings(spec, finding.startswith(HARM_PREFIX), runtime, cache_directory)
+        findings = run_for_findings(spec, with_harm, runtime, cache_directory)
     except MetricError:
         return False
     return finding in findings and findings[finding].startswith(EXCEPTION_PREFIX) == is_exception

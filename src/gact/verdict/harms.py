@@ -6,6 +6,7 @@ from operator import attrgetter
 from msgspec import convert
 from msgspec.structs import replace
 
+from gact.checks.forks import is_violation_of_fork
 from gact.checks.results import AdviceInForce, PromiseResult
 from gact.verdict.metrics import Metric
 from gact.verdict.results import (
@@ -31,7 +32,7 @@ def find_promise_harms(
         pair_index = [run.promises[name].status for run in advised_runs].index("fail")
         advised = advised_runs[pair_index]
         window_s = (result.first_violation_us or 0) / 1e6, advised.manifest.end_us / 1e6
-        yield Harm(
+        harm = Harm(
             dimension=dimension,
             metric=name,
             advised=result.violation_count,
@@ -42,6 +43,22 @@ def find_promise_harms(
             pair_index=pair_index,
             advice_in_force=_find_advice_in_force(advised, *window_s),
         )
+        yield _add_failed_fork(harm, advised, result)
+
+
+def _add_failed_fork(harm: Harm, advised: ArmSummary, result: PromiseResult) -> Harm:
+    """Name the fork in which the promise fails, if it continues the advisor of its run."""
+    for sample in advised.samples:
+        fork_id = sample.fork_id
+        if fork_id and not fork_id.advisor_draw and is_violation_of_fork(result, fork_id):
+            return replace(
+                harm,
+                episode_s=sample.window_s,
+                has_faulty_leader=fork_id.has_faulty_leader,
+                draw_index=fork_id.draw_index,
+                is_undelayed=fork_id.is_undelayed,
+            )
+    return harm
 
 
 def find_measured_harms(
@@ -102,6 +119,7 @@ def describe_difference(
     elif item.table is not None:
         name, location = f"the mean {name} of [[{item.table}]]", "with the worst from"
         verb = "includes a time that never ended, and is over"
+        name += "" if item.episode_s else f", over {_describe_mean_selection(item, metric)},"
     advised, control, threshold = map(format_value, (item.advised, item.control, item.threshold))
     text = (
         f"{prefix}{name} {verb if item.is_open else 'is'} {advised} against the "
@@ -123,6 +141,14 @@ def describe_difference(
         f"{text}; it is material in {material_count} of {len(pairs)} {noun}, with "
         f"geometric means of {advised} against {control}"
     )
+
+
+def _describe_mean_selection(item: ComparedStatistic, metric: Metric) -> str:
+    """A mean differs materially only if one of its recoveries does."""
+    shorter_ms, longer_ms = sorted((item.advised, item.control))
+    if metric.compute_excess(longer_ms, shorter_ms) > 0:
+        return "only the recoveries that differ materially"
+    return "the recoveries that differ materially, or else those that stall, or else all"
 
 
 def format_value(value: float) -> str:
