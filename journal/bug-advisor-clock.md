@@ -13,7 +13,12 @@ delay had lasted.
 6 s: `flapping` could complete a streak that no run completes. A pattern therefore continues on a copy of its period
 during the delay, and then resumes where it stopped.
 
-**Tests.** `test_advice_keeps_its_times_against_the_delayed_faults` and
+**A regression.** A model that tested this fix let the script miss one round, at the instant at which the clock stops.
+The delay repeated that miss, all forks fell back, and a certain harm was `unharmed`. If a run is in advised mode at an
+onset and half of its screened forks are not, as many undelayed forks are now screened, and decide. Such a harm then
+needs replicate pairs.
+
+**Tests.** `test_miss_that_a_delay_repeats_hides_no_loss`, `test_advice_keeps_its_times_against_the_delayed_faults` and
 `test_pattern_continues_during_the_delay_and_then_keeps_its_phase`.
 
 **Cost.** None in CPU time. The advice that is in force at the fork lasts up to 6.4 s longer than in a run, and a

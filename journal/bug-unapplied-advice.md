@@ -8,8 +8,10 @@ hint. With a crash at 5 s, the verdict was `harmed`.
 **Cause.** A fork delays the faults and the script by up to 6.4 s, but the guard counts those rounds. The same happens
 wherever a streak is running at the fork: at the start of a late `window_s`, or after a fallback.
 
-**Fix.** If the advised run is accepting hints when it forks, and is not yet advised when the episode begins, delayed
-forks are no trials. Undelayed ones decide the difference, and one of them replaces a delayed selection.
+**Fix.** If the advised run is not in advised mode when the episode begins, and a delayed fork is at any later time,
+delayed forks are no trials. Undelayed ones decide the difference, and one of them replaces a delayed selection.
+My first rule predicted this from the run's accepted hints in the second before the fork. A model that tested it
+started the advice at the fork's own second. The forks' recorded modes now decide.
 
 | Option | Why not |
 |---|---|

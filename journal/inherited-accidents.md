@@ -28,6 +28,9 @@ These were rejected by argument, and not built.
 **Cost.** Only a loss that forks would confirm pays: one more fork for each pair of forks, usually 12, and one more job.
 A withdrawn fork calls no advisor.
 
+**What went wrong.** A withdrawn fork first got no hints at all. Without a guard the last hint stays in force, so it
+equalled the advised fork, and every such harm went to replicate pairs. There it now gets hints without values.
+
 **Limit.** Withdrawal removes what the delay invents too, so the streak needs its own rule.
 
 **Tests.** `tests/verdict/test_inheritance.py`. One case hides the selected leader from the list of known accidents.

@@ -1,5 +1,6 @@
 """Measures a fork from its evidence, and checks the rules that do not depend on its past."""
 
+from collections import Counter
 from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import NamedTuple
@@ -46,6 +47,7 @@ class CheckedFork(NamedTuple):
     commit_times_us: IntArray
     recoveries: tuple[Recovery, ...]
     node_lags: NodeLags
+    modes: dict[int, bool]  # see `_RuleScan.tabulate_modes`
 
 
 class _RuleScan:
@@ -74,12 +76,14 @@ class _RuleScan:
             self._commit_rule.check_segment,
             *(checker.check_segment for checker in syncs),
         ]
+        self._delay_us, self._mode_margins = record.delay_us, Counter[int]()
         self._decision_state = DecisionState(node_count)
         self._decision_checks: list[Callable[[Decisions], None]] = []
         if spec.advisor.kind != "none" and spec.guard.level != "off":
             self._decision_checks = [
                 EnvelopeChecker(manifest, findings["envelope"], has_past=False).check_decisions,
                 LimitChecker(manifest, findings["envelope"]).check_decisions,
+                self._count_modes,
             ]
 
     def check_segment(self, segment: Segment) -> None:
@@ -98,6 +102,17 @@ class _RuleScan:
         log = [block for _, block in sorted(self._blocks.items())]
         self._quorums.check_log(log, self._count_unobserved)
         self._commit_rule.check_log(log, self._count_unobserved)
+
+    def tabulate_modes(self) -> dict[int, bool]:
+        """Return whether most evaluations were in advised mode, by second of the schedule."""
+        return {second: margin > 0 for second, margin in self._mode_margins.items()}
+
+    def _count_modes(self, decisions: Decisions) -> None:
+        seconds = (decisions.times_us - self._delay_us) // 1_000_000
+        unique_seconds, indexes = np.unique(seconds, return_inverse=True)
+        margins = np.bincount(indexes, np.where(decisions.is_advised, 1, -1))
+        for second, margin in zip(unique_seconds.tolist(), margins.tolist(), strict=True):
+            self._mode_margins[second] += round(margin)
 
     def _count_unobserved(self, round_number: int) -> int:
         is_traced = round_number > self._last_untraced_round
@@ -163,4 +178,5 @@ def check_fork(
         commit_times_us,
         recovery.list_recoveries(commit_times_us, latencies),
         recovery.lag.build_lags(),
+        rules.tabulate_modes(),
     )

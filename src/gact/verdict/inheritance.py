@@ -7,7 +7,7 @@ from collections.abc import Sequence
 from typing import Literal
 
 from gact.faults.episodes import LEAD_IN_VIEW_COUNT, Episode, get_view_duration_s
-from gact.verdict.comparison import Comparison
+from gact.verdict.comparison import Comparison, ForkCounts, ForkGroup
 from gact.verdict.confirmation import FORK_SURPLUS_PROBABILITY, compute_surplus_probability
 from gact.verdict.metrics import Metric
 from gact.verdict.results import PairValues
@@ -31,7 +31,7 @@ def are_forks_independent(comparison: Comparison, pair_index: int, start_s: int)
             and fault.window_s[0] <= episode.fork_time_s < fault.window_s[1]
             for fault in comparison.spec.draw_schedule().faults
         )
-        and not does_delay_extend_streak(comparison.pairs[pair_index][0], episode)
+        and not does_delay_add_advice(comparison, pair_index, start_s)
         and not _is_stall_inherited(comparison, pair_index, episode)
     )
 
@@ -59,25 +59,61 @@ def _is_stall_inherited(comparison: Comparison, pair_index: int, episode: Episod
     )
 
 
-def does_delay_extend_streak(run: ArmSummary, episode: Episode) -> bool:
-    """Return whether a delayed fork may apply advice at an onset at which `run` does not.
+def does_delay_add_advice(comparison: Comparison, pair_index: int, start_s: int) -> bool:
+    """Return whether a delayed fork applies advice, although its run does not at the onset.
 
     The guard counts the rounds of the delay toward its success streak.
     """
+    run, episode = comparison.pairs[pair_index][0], comparison.episodes[start_s]
+    second, is_advised = _find_onset_mode(run, episode)
+    return is_advised is False and any(
+        mode and time_s >= second
+        for stratum in (False, True)
+        for group in [ForkGroup(pair_index, start_s, stratum)]
+        for modes in _list_delayed_modes(run, episode, group, comparison.fork_counts)
+        for time_s, mode in modes.items()
+    )
 
-    def get_count(name: str, time_s: float) -> int:
-        """Return that of the last whole second before `time_s`, or else of the first second."""
-        second = max(0, int(time_s) - 1)
-        return sum(run.series.get(f"{name}_count", [])[second : second + 1])
 
+def does_delay_remove_advice(
+    run: ArmSummary, episode: Episode, group: ForkGroup, fork_counts: ForkCounts
+) -> bool:
+    """Return whether `run` is advised at the onset, and at least half of the forks `group` are not.
+
+    A built-in advisor repeats one answer during the delay, which may be a miss.
+    """
+    second, is_advised = _find_onset_mode(run, episode)
+    tables = _list_delayed_modes(run, episode, group, fork_counts)
+    return (
+        bool(is_advised)
+        and not run.manifest.spec.advisor.is_external
+        and 0 < len(tables) == fork_counts[group]
+        and 2 * sum(modes.get(second) is False for modes in tables) >= len(tables)
+    )
+
+
+def _find_onset_mode(run: ArmSummary, episode: Episode) -> tuple[int, bool | None]:
+    """Return the last whole second before the onset, and whether most nodes were advised in it.
+
+    The mode is None if no node evaluated advice in that second.
+    """
     lead_s = LEAD_IN_VIEW_COUNT * get_view_duration_s(run.manifest.spec)
     onset_s = min((x.time_s for x in episode.transitions), default=episode.start_s + lead_s)
-    accepted_count = get_count("shadow_accepted_hint", episode.fork_time_s)
-    return (
-        episode.can_delay
-        and accepted_count > 2 * get_count("rejected_hint", episode.fork_time_s)
-        and 2 * get_count("advised_evaluation", onset_s) <= get_count("evaluation", onset_s)
+    second = max(0, int(onset_s) - 1)
+    count, advised_count = (
+        sum(run.series[name][second : second + 1])
+        for name in ("evaluation_count", "advised_evaluation_count")
     )
+    return second, 2 * advised_count > count if count else None
+
+
+def _list_delayed_modes(
+    run: ArmSummary, episode: Episode, group: ForkGroup, fork_counts: ForkCounts
+) -> list[dict[int, bool]]:
+    if group.is_undelayed or not episode.can_delay:
+        return []
+    fork_ids = set(map(group.build_fork_id, range(fork_counts.get(group, 0))))
+    return list({x.fork_id: x.modes for x in run.samples if x.fork_id in fork_ids}.values())
 
 
 def find_loss_cause(

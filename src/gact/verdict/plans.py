@@ -13,7 +13,7 @@ from gact.verdict.comparison import Comparison, ForkCounts, ForkGroup
 from gact.verdict.confirmation import MIN_FORK_COUNT, MIN_PAIR_COUNT, DifferenceTest
 from gact.verdict.inheritance import (
     are_forks_independent,
-    does_delay_extend_streak,
+    does_delay_add_advice,
     find_loss_cause,
 )
 from gact.verdict.measurements import StatisticKey
@@ -46,6 +46,7 @@ class Planner:
         self._comparison, self._screened_counts = comparison, screened_counts
         self._max_pair_count = max_pair_count
         self._are_forks_independent = cache(partial(are_forks_independent, comparison))
+        self._does_delay_add_advice = cache(partial(does_delay_add_advice, comparison))
 
     def iterate_episode_plans(
         self, pairs: Plan, key: StatisticKey, group: ForkGroup
@@ -53,7 +54,10 @@ class Planner:
         """`pairs` is the test by pairs, with all trials. `group` has the selection."""
         comparison, metric = self._comparison, pairs.test.metric
         episode = comparison.episodes[group.start_s]
-        if does_delay_extend_streak(comparison.pairs[group.pair_index][0], episode):
+        is_removed = not comparison.spec.advisor.is_external and any(
+            item.is_undelayed and item[:2] == group[:2] for item in self._screened_counts
+        )
+        if is_removed or self._does_delay_add_advice(*group[:2]):
             yield self._plan_undelayed_forks(pairs, key, group._replace(is_undelayed=True))
             return
         selection, delayed = pairs.test.selection, group._replace(is_undelayed=False)

@@ -38,6 +38,8 @@ class EpisodeSample(Struct, frozen=True, kw_only=True):
     peaks: dict[str, Peak]  # by metric
     recoveries: list[tuple[str, Recovery]]  # each metric whose period starts in the episode
     delay_s: int = 0  # of a fork's times, against those of the schedule
+    # Of a fork with a guard, by second of the schedule: whether most nodes were in advised mode.
+    modes: dict[int, bool] = {}
 
 
 def measure_episodes(source: CheckedRun | CheckedFork) -> list[EpisodeSample]:
@@ -107,6 +109,7 @@ def _iterate_samples(
             peaks=peaks,
             recoveries=_merge_repetitions(manifest.spec, recoveries[index]),
             delay_s=delay_s,
+            modes=source.modes if isinstance(source, CheckedFork) else {},
         )
 
 

@@ -25,6 +25,7 @@ from gact.spec.verdict import VerdictSpec
 from gact.verdict.advisor_draws import compare_advisor_draws
 from gact.verdict.bounds import compute_upper_bound
 from gact.verdict.comparison import Comparison, ForkCounts, ForkGroup, Pair, Trial, identify_group
+from gact.verdict.inheritance import does_delay_remove_advice
 from gact.verdict.local_episodes import count_local_forks, plan_advice_forks
 from gact.verdict.measurements import StatisticKey
 from gact.verdict.metrics import build_metrics
@@ -131,6 +132,10 @@ class Screening:
             starts_s = {x.start_s for x in list_episodes(replace(spec, duration_s=duration_s))}
             for group in (group for group in later if group.start_s in starts_s):
                 self.fork_counts[group._replace(pair_index=index)] = later[group]
+        for group, count in list(self.fork_counts.items()):
+            run, episode = pairs[group.pair_index][0], self._episode_index[group.start_s]
+            if does_delay_remove_advice(run, episode, group, self.fork_counts):
+                self.fork_counts[group._replace(is_undelayed=True)] = count
 
     def has_trial(self, trial: Trial) -> bool:
         draw_index, group = trial.item.draw_index, trial.fork_group

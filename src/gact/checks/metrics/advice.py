@@ -22,9 +22,6 @@ _OUTCOME_MEASURES: dict[str, Callable[[RecordedOutcome], int]] = {
     "evaluation": lambda _: 1,
     "advised_evaluation": lambda outcome: outcome.mode == "advised",
     "applied_hint": lambda outcome: [hint.verdict for hint in outcome.hints].count("applied"),
-    "shadow_accepted_hint": lambda outcome: sum(
-        hint.verdict == "shadow_accepted" for hint in outcome.hints
-    ),
     "rejected_hint": lambda outcome: (
         [hint.verdict for hint in outcome.hints].count("rejected") + outcome.excess_count
     ),

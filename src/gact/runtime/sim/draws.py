@@ -12,12 +12,14 @@ from pathlib import Path
 from random import Random
 from typing import Any
 
+import msgspec
 from msgspec.structs import replace
 
 from gact.advisors.answers import Answer
 from gact.advisors.hosting.builtin import AnswerFunction
 from gact.advisors.observation import Observation
 from gact.core.environment import NEVER
+from gact.core.hint import Hint
 from gact.core.views import RESERVED_VIEW_PERIOD, ViewLayout, is_reserved_view
 from gact.crypto.hashing import hash_fields
 from gact.evidence.forks import ForkId, ForkRecord
@@ -244,6 +246,12 @@ class _ReseedingCopier(GraphCopier):
 
     def _create_copy(self, item: Any) -> Any:
         return Random(next(self._seeds)) if type(item) is Random else super()._create_copy(item)
+
+
+def build_withdrawing_answer(observation: Observation) -> Answer:
+    """Its hint has no values. Without a guard, only another hint ends the one in force."""
+    hint = msgspec.json.encode(Hint(observation.round))
+    return Answer(observation.time_us, observation.round, 0, [hint])
 
 
 def reseed_advisor(compute_answer: AnswerFunction, seed: int) -> AnswerFunction:

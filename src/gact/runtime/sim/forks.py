@@ -19,7 +19,7 @@ import numpy.ma
 import numpy.random  # noqa: F401 (otherwise each fork imports both)
 from msgspec.structs import replace
 
-from gact.advisors.hosting.sim import SavedProcess, SimAdvisor
+from gact.advisors.hosting.sim import AnswerSource, SavedProcess, SimAdvisor
 from gact.advisors.status import AdvisorCopyError
 from gact.errors import RunError
 from gact.evidence.advisor_status import find_advisor_status
@@ -29,7 +29,12 @@ from gact.evidence.protocol import ProtocolConstants
 from gact.faults.episodes import Episode
 from gact.faults.fork_times import EpisodeIndex
 from gact.runtime.protocol import describe_protocol
-from gact.runtime.sim.draws import compute_fork_seed, reseed_advisor, run_fork_episode
+from gact.runtime.sim.draws import (
+    build_withdrawing_answer,
+    compute_fork_seed,
+    reseed_advisor,
+    run_fork_episode,
+)
 from gact.runtime.sim.simulation import Simulation
 from gact.spec.experiment import ExperimentSpec, build_cluster_config
 from gact.spec.simulator import WITHDRAWN_DRAW
@@ -71,8 +76,13 @@ def branch_advisor(spec: ExperimentSpec, advisor: SimAdvisor | None, fork_id: Fo
     def restart_source() -> None:
         advisor.start_source(spec, config, advisor.save_process())
 
+    def withdraw_source() -> None:
+        advisor.start_source(spec, config, SavedProcess(None))
+        if spec.guard.level == "off":
+            advisor.source = AnswerSource(build_withdrawing_answer)
+
     if fork_id.advisor_draw == WITHDRAWN_DRAW:
-        return nullcontext(partial(advisor.start_source, spec, config, SavedProcess(None)))
+        return nullcontext(withdraw_source)
     if fork_id.advisor_draw:
         replicate_spec = replace(spec, replicate=fork_id.advisor_draw)
         return nullcontext(partial(advisor.start_source, replicate_spec, config))
