@@ -11,6 +11,7 @@ We had [covered the start's sync](bug-failed-disk-blocks-start.md), and wrongly 
 **Fix.** A disk's status is read in a thread, and is `unresponsive` after 10 s. No second read starts while one blocks, so scrapes of the metrics leak no threads.
 `up` reports a process that remains, and starts the other nodes. A fence is written in spite of one: with SIGKILL pending, it never signs again.
 
-**Not fixed.** `recover` reads every disk, and waits for a hung one until it is unmounted.
+**Not fixed.** `recover` reads every disk, and waits for a hung one until it is unmounted. If the kernel blocks a thread uninterruptibly, `up` and `status` do their work and
+print their result, but their process cannot end until the volume answers. A child process instead of a thread would avoid that.
 
 **Tests.** `test_status_names_a_hung_disk` and `test_process_that_outlasts_sigkill_blocks_neither_a_start_nor_a_fence`.

@@ -9,7 +9,9 @@ and no warning. With a link of 20 Mbit/s, it reported 160 Mbit/s of reads.
 gets, but the generator does not. Every statistic counted acknowledgements alone.
 
 **Fix.** The `validity` checker already executes each get, so it counts those whose value no client accepted. If they exceed 5% of the offered
-commands, the run could not carry the load. A control then gives `baseline_defect`, and the experiment counts as untested.
+commands in each quarter of the run, it could not carry the load. A control then gives `baseline_defect`, and the experiment counts as untested.
+
+The first form took 5% of the whole run. A model that tested it showed that the backlog of one outage then made a sound control a `baseline_defect`.
 
 **Open.** Latency and throughput still end at the acknowledgement, so advice that only delays or loses read results is not compared. Counting such a
 request as unacknowledged would give it the rest of the run as its latency, and forks have no model of the store from which to count.

@@ -22,7 +22,7 @@ def test_backlog_of_most_requests_is_an_overload(delayed_fraction, is_overloaded
     )
     spec = build_experiment({"duration_s": 120})
     run = SimpleNamespace(
-        unanswered_get_count=0,
+        unanswered_get_counts=[],
         manifest=SimpleNamespace(spec=spec, end_us=latencies.finished_us.max(), faults=[]),
         latencies=latencies,
         commit_times_us=np.sort(latencies.finished_us),

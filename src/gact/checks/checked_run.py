@@ -41,7 +41,8 @@ class CheckedRun:
     excess_fault_intervals: list[Interval]
     lost_evidence: list[str]
     lost_tail_nodes: set[int]
-    unanswered_get_count: int = 0  # committed, but its value reached no client
+    # For each block of the chain: its gets whose value reached no client.
+    unanswered_get_counts: list[int] = field(default_factory=list)
     plugin_metrics: dict[str, float] = field(default_factory=dict)
 
     @cached_property

@@ -76,7 +76,7 @@ def check_run(
         findings["trace"].add_violation(damage)
     promises = {name: item.build_result() for name, item in findings.items()}
     unanswered_get_counts: list[int] = []
-    promises["validity"] = check_validity(run_directory, spec, log, unanswered_get_counts.append)
+    promises["validity"] = check_validity(run_directory, spec, log, unanswered_get_counts.extend)
     promises["replay"] = check_replay(run_directory, manifest)
     if damage is not None:
         unchecked = PromiseResult("not_checked", 0, note="the trace is damaged")
@@ -106,7 +106,7 @@ def check_run(
         excess_fault_intervals=list_excess_fault_intervals(manifest, scan.progress.rejoin_times_us),
         lost_evidence=lost_evidence,
         lost_tail_nodes=scan.lost_tail_nodes,
-        unanswered_get_count=sum(unanswered_get_counts),
+        unanswered_get_counts=unanswered_get_counts,
     )
 
 

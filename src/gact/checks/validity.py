@@ -117,7 +117,8 @@ class _Replica:
         # For each executed span, the count, the size and the digest of its results.
         columns = np.zeros((3, len(log.spans)), np.int64)
         self.result_counts, self.result_sizes_bytes, self.result_digests = columns
-        self.unanswered_get_count = 0  # executed gets, less the results that clients accepted
+        # Its gets, less the results that its client accepted.
+        self.unanswered_get_counts = np.zeros(len(log.spans), np.int64)
         workload, self._log = Workload(spec), log
         self._sent = [_SentRequests(workload, *item) for item in enumerate(evidence.sessions)]
         self._content = create_content_scheme(evidence.content_hash)
@@ -141,7 +142,8 @@ class _Replica:
         spans = np.column_stack((starts, counts))[: _count_leading(is_sent)]
         spans = spans[: self._count_equal_spans(start, requests, spans)]
         get_counts = np.append(0, rows[:, request_row.GET_COUNT].cumsum())
-        self.unanswered_get_count += int((get_counts[spans.sum(1)] - get_counts[spans[:, 0]]).sum())
+        counts = get_counts[spans.sum(1)] - get_counts[spans[:, 0]]
+        self.unanswered_get_counts[start : start + len(spans)] = counts
         for sizes, *columns in self._model.execute_spans(requests, spans, copies_values=False):
             own = slice(start, start := start + len(sizes))
             self.result_counts[own], self.result_sizes_bytes[own] = sizes.T
@@ -210,7 +212,7 @@ def _check_reads(
             accepted[name][is_executed] for name in ("first_sequence", "last_sequence", "digest")
         )
         findings.checked_count += int(replica.result_counts[spans].sum())
-        replica.unanswered_get_count -= int(replica.result_counts[np.unique(spans)].sum())
+        replica.unanswered_get_counts[spans] -= replica.result_counts[spans]
         is_wrong = (firsts != log.first_sequences[spans]) | (lasts != log.last_sequences[spans])
         is_wrong |= digests != replica.result_digests[spans]
         violations += np.column_stack((spans, firsts, lasts))[is_wrong].tolist()
@@ -235,11 +237,11 @@ def check_validity(
     run_directory: Path,
     spec: ExperimentSpec,
     blocks: Sequence[CommittedBlock],
-    record_unanswered_gets: Callable[[int], None] = lambda _: None,
+    record_unanswered_gets: Callable[[IntArray], None] = lambda _: None,
 ) -> PromiseResult:
     """Check `blocks`, the log from height 1. The count is of commands plus read results.
 
-    `record_unanswered_gets` gets the number of committed gets whose value reached no client.
+    `record_unanswered_gets` gets the number of each block's gets whose value reached no client.
     """
     findings, evidence = Findings(), read_client_evidence(run_directory, spec.load.session_count)
     if not evidence.is_complete:
@@ -262,5 +264,6 @@ def check_validity(
         findings, evidence, log, replica, count
     )  # after a wrong log, which can be their cause
     _check_result_sizes(findings, log, replica)
-    record_unanswered_gets(replica.unanswered_get_count)
+    counts = np.bincount(log.heights - 1, replica.unanswered_get_counts, len(blocks))
+    record_unanswered_gets(counts.astype(np.int64))
     return findings.build_result()

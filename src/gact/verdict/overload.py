@@ -1,8 +1,10 @@
 """Detects a run whose cluster did not commit the offered load."""
 
 from itertools import pairwise
+from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
 from gact.checks.checked_run import STALL_TIMEOUT_FRACTION, CheckedRun
 from gact.checks.metrics.disturbances import QuorumClock
@@ -72,10 +74,9 @@ def _describe_shortfall(
             f"it acknowledged {acknowledged_count / offered_count:.1%} of the commands offered "
             "while it had a quorum"
         )
-    if run.unanswered_get_count > _MAX_UNACKNOWLEDGED_FRACTION * counts.sum():
-        fraction = run.unanswered_get_count / counts.sum()
-        return f"{fraction:.1%} of the offered commands are gets whose value reached no client"
     parts = starts_us * _PART_COUNT // convert_to_us(spec.duration_s)
+    if evidence := _describe_unanswered_gets(run, np.bincount(parts, counts, _PART_COUNT)):
+        return evidence
     waits_by_part_us = [waits_us[is_counted & (parts == part)] for part in range(_PART_COUNT)]
     if not all(map(len, waits_by_part_us)):
         return ""
@@ -88,6 +89,18 @@ def _describe_shortfall(
                 f"{bounds_us[-1] / 1e6:.1f} s"
             )
     return ""
+
+
+def _describe_unanswered_gets(run: CheckedRun, offered_counts: NDArray[Any]) -> str:
+    """The backlog of one fault loses results too, so each part of the run has to."""
+    get_counts = run.unanswered_get_counts
+    duration_us = convert_to_us(run.manifest.spec.duration_s)
+    parts = run.commit_times_us[: len(get_counts)] * _PART_COUNT // duration_us
+    counts = np.bincount(parts.clip(0, _PART_COUNT - 1), get_counts, _PART_COUNT)
+    if not (counts > _MAX_UNACKNOWLEDGED_FRACTION * offered_counts[:_PART_COUNT]).all():
+        return ""
+    fraction = counts.sum() / offered_counts.sum()
+    return f"{fraction:.1%} of the offered commands are gets whose value reached no client"
 
 
 def _list_halts(run: CheckedRun) -> list[tuple[int, int]]:
