@@ -11,7 +11,8 @@ delay had lasted.
 
 **Fix.** `AdvisorClock` stops the clock before the delay begins. That alone would stretch one period of a pattern to
 6 s: `flapping` could complete a streak that no run completes. A pattern therefore continues on a copy of its period
-during the delay, and then resumes where it stopped.
+during the delay, and then resumes where it stopped. So does one of `period_round_count`, which I had left running
+until a model that tested the fix moved a period onto a fault with it.
 
 **A regression.** A model that tested this fix let the script miss one round, at the instant at which the clock stops.
 The delay repeated that miss, all forks fell back, and a certain harm was `unharmed`. If a run is in advised mode at an

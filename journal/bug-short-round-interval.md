@@ -14,7 +14,11 @@ syncs, if that exceeds the interval. A measured duration would differ between th
 episodes. The capacity model's empty round is an upper bound of 500 ms on `wan`, and would have moved the episodes of
 the default interval too.
 
-**Test.** `test_estimate_of_a_view_includes_the_network`.
+A model that tested this fix slowed the rounds with a `latency` fault, which the estimate ignores, and lost the stratum
+again. Whether an episode has one is now decided as if rounds took at least 400 ms.
 
-**Cost.** Such experiments have longer forks, and other episodes than in 0.4.0. The estimate ignores payloads and
-faults. Rounds that those slow down several times can still lose the stratum.
+**Tests.** `test_estimate_of_a_view_includes_the_network` and
+`test_stratum_does_not_rely_on_rounds_that_a_fault_can_lengthen`.
+
+**Cost.** Such experiments have longer forks, and other episodes than in 0.4.0. With short rounds they have more
+strata. Where the estimate is far too short, a delay covers few rounds, and the stated probability is too high.

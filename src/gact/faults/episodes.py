@@ -38,6 +38,8 @@ _LOCAL_OFFSET_VIEW_FRACTIONS = 0, -0.6, 0.6  # a verdict knows a time only to a 
 _MAX_SAMPLE_COUNT = 16  # of the episodes that differ only in settings
 # Above this probability, the unconstrained orders meet a faulty leader often enough.
 _MAX_STRATUM_PROBABILITY = 0.6
+# Faults and payloads lengthen short rounds many times, so that probability assumes at least this.
+_MIN_STRATUM_ROUND_S = 0.4
 # In a first pair, over both strata. The episodes with a start share a total.
 _END_FORK_COUNT, _MIN_START_FORK_COUNT, _MAX_START_FORK_COUNT, _TOTAL_START_FORK_COUNT = 1, 4, 8, 16
 _FAULTY_LEADER_FORK_COUNT = 2  # at most, unless more sets of nodes are exposed
@@ -438,17 +440,20 @@ def _iterate_exposures(
     spec: ExperimentSpec, window_s: tuple[int, int], transitions: list[Transition]
 ) -> Iterator[Exposure]:
     timeout_s, view_s = spec.cluster.base_timeout_ms / 1000, get_view_duration_s(spec)
+    slow_view_s = max(view_s, spec.cluster.views.round_count * _MIN_STRATUM_ROUND_S)
     for item in transitions:
         start_s = max(item.window_s[0], window_s[0] + LEAD_IN_VIEW_COUNT * view_s)
         end_s = min(item.window_s[1], window_s[1], spec.duration_s)
-        view_count = 1 + (end_s - start_s) / view_s
         if item.nodes and start_s < end_s:
-            probability = 1 - (1 - len(item.nodes) / spec.cluster.node_count) ** view_count
+            other_fraction = 1 - len(item.nodes) / spec.cluster.node_count
+            probability, min_probability = (
+                1 - other_fraction ** (1 + (end_s - start_s) / x) for x in (view_s, slow_view_s)
+            )
             first_s, last_s = (item.time_s + x * timeout_s for x in _REPEAT_TIMEOUT_COUNTS)
             last_s = min(last_s, item.window_s[1], spec.duration_s)
             is_short = not item.is_end and item.window_s[1] < first_s
             # In a short disturbance, only an early leader shows the whole stall.
             has_others = len(item.nodes) < spec.cluster.node_count
-            if probability <= _MAX_STRATUM_PROBABILITY or (is_short and has_others):
+            if min_probability <= _MAX_STRATUM_PROBABILITY or (is_short and has_others):
                 repeat_window_s = (first_s, last_s) if end_s <= first_s < last_s else None
                 yield Exposure((start_s, end_s), item.nodes, is_short, probability, repeat_window_s)

@@ -77,3 +77,19 @@ def test_estimate_of_a_view_includes_the_network(tmp_path):
     view_s = 4 * spec.duration_s / compute_summary(tmp_path).metrics.block_count
     assert get_view_duration_s(spec) == pytest.approx(view_s, rel=0.25)
     assert list_episodes(build_experiment(TABLES | SHORT_WAN_ROUNDS))[0].exposures
+
+
+def test_rounds_of_the_delay_do_not_advance_a_pattern(tmp_path):
+    """The run's 41st call is the last before the crash."""
+    phase = {"timeout_ms": 2100, "period_round_count": 44}
+    spec = build_experiment(TABLES | {"advisor": {"kind": "scripted", "phases": [phase]}})
+    for record, directory in run_forks(spec, tmp_path, 3):
+        lines = {(x.time_us - record.delay_us) // 10**6: x.lines for x in read_answers(directory)}
+        assert not lines[15]
+
+
+def test_stratum_does_not_rely_on_rounds_that_a_fault_can_lengthen():
+    cluster = {"node_count": 100, "min_round_interval_ms": 10}
+    faults = [{"kind": "latency", "nodes": "all", "delay_ms": 100}, CRASH | {"window_s": [16, 99]}]
+    episode = list_episodes(build_experiment(TABLES | {"cluster": cluster, "faults": faults}))[0]
+    assert [item.nodes for item in episode.exposures] == [(3,)]

@@ -142,17 +142,19 @@ class ScriptedAdvisor:
         self._history: deque[_SourceValues] = deque(maxlen=max_lag + 1)
         self._round_index = -1  # counts calls: round numbers skip the rest of a failed view
         self._round_us = 1000 * estimate_round_duration_ms(spec)
-        self._time_us, self._stopped_us = -1, 0
+        self._time_us, self._stopped_count = -1, 0  # the calls since the clock stopped
 
     def list_hints(self, observation: Observation) -> list[bytes]:
         """Return encoded hints, or raise ScriptedFailure.
 
-        Calls with equal `time_us` are consecutive rounds of a stopped clock.
+        Calls with equal `time_us` are consecutive rounds of a stopped clock. Once it resumes, they
+        no longer count toward `period_round_count`.
         """
         is_stopped, self._time_us = observation.time_us == self._time_us, observation.time_us
-        self._stopped_us = self._stopped_us + self._round_us if is_stopped else 0
+        self._round_index += 1 if is_stopped else 1 - self._stopped_count
+        self._stopped_count = self._stopped_count + 1 if is_stopped else 0
+        stopped_us = self._stopped_count * self._round_us
         self._history.appendleft(self._compute_source_values(observation))
-        self._round_index += 1
         lines: list[bytes] = []
         covered: list[frozenset[int]] = []
         strategy = None
@@ -161,7 +163,7 @@ class ScriptedAdvisor:
         for phase in reversed(self._phases):
             if phase.spec.is_strategy and phase is not strategy:
                 continue
-            if not phase.is_active(observation, self._round_index, self._stopped_us):
+            if not phase.is_active(observation, self._round_index, stopped_us):
                 continue
             if not self._conditions.evaluate_condition(phase.spec, observation):
                 continue
