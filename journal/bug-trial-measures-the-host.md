@@ -24,6 +24,9 @@ specifications; the stored latency differed. With twelve spinning processes on i
   make its advisor look slower. Commands keep the lower bound.
 - A campaign's trial that fails is repeated with another experiment: the last, and then one per distinct context, eight at most.
 - A trial whose advisor is killed is repeated, as a run is. It would otherwise store the times of too few calls.
+- A model that tested this fix hid the harm again with eight slow calls, which fill the whole trial. No count of warm-up calls prevents that,
+  so a run is now void if its measured median is late, but 16 calls in a row take under half the deadline
+  (`test_model_that_is_slow_only_throughout_its_trial_gets_no_verdict`).
 - The trials keep to `max_concurrent_run_count`.
 
 With the same twelve spinning processes:

@@ -255,6 +255,12 @@ def test_slow_warm_up_does_not_void_the_run(tmp_path, table, keys):
     assert verdict.advisor["call_count"] > 78
 
 
+def test_model_that_is_slow_only_throughout_its_trial_gets_no_verdict(tmp_path, table):
+    slow = write_slow_model(tmp_path, table, range(8), "time.sleep(0.85)")
+    with pytest.raises(RunError, match=r"turned quick: .* guard\.advice_deadline_ms = 800"):
+        run_experiment(tmp_path, slow | {"guard": {"advice_deadline_ms": 800}})
+
+
 def test_calls_that_would_wait_for_each_other_beyond_the_deadline_void_the_run(tmp_path, table):
     keys = {"duration_s": 40, "guard": {"advice_deadline_ms": 800}}
     lone = write_slow_model(tmp_path, table, [70], "time.sleep(0.6)") | keys

@@ -27,11 +27,12 @@ from gact.advisors.hosting.pinned import PinnedAdvisor
 from gact.advisors.observation import Observation
 from gact.advisors.status import StatusTracker
 from gact.errors import InputError, RunError
-from gact.spec.advisor import AdvisorSpec
+from gact.spec.advisor import AdvisorSpec, LatencySpec
 from gact.system import Stopwatch, count_available_cores
 
 CallerMode = Literal["sim", "live", "standing"]
 _GRID_CELL_FACTOR = 2**0.25  # a trial's latency stands for times up to this multiple
+_MAX_QUICK_CALL_COUNT = 16  # in a row, of a model whose trial missed the deadline
 
 
 class SavedCaller(NamedTuple):
@@ -55,6 +56,7 @@ class BlockingCaller:
         self._is_measured = spec.latency == "measured"
         self._has_trial_latency = mode == "sim" and getattr(spec.latency, "trial_digest", None)
         self._mode = mode
+        self._quick_call_count = 0  # see `_reject_quick_calls`
         self._own_times_s: list[float] = []
         self._sample_limit_s = inf  # see `collect_own_times`
         self._previous_call_s = self._busy_until_s = 0.0  # virtual; see `_reject_late_answer`
@@ -107,6 +109,8 @@ class BlockingCaller:
             and (own_s := self.session.measure_lone_time_s()) > limit_s
         ):
             self._reject_late_answer(answer, own_s, deadline_s)
+        if self._has_trial_latency and self.status.state == "ok":
+            self._reject_quick_calls(duration_s, deadline_s)
         self._previous_call_s = observation.time_us / 1e6
         return answer
 
@@ -117,6 +121,20 @@ class BlockingCaller:
         """
         self._sample_limit_s = limit_s
         return self._own_times_s
+
+    def _reject_quick_calls(self, duration_s: float, deadline_s: float) -> None:
+        """Raise RunError if the simulation keeps rejecting hints that would be in time."""
+        latency = self._spec.latency
+        assert isinstance(latency, LatencySpec)
+        is_refuted = latency.p50_ms / 1000 > deadline_s > 2 * duration_s
+        self._quick_call_count = self._quick_call_count + 1 if is_refuted else 0
+        if self._quick_call_count >= _MAX_QUICK_CALL_COUNT:
+            raise RunError(
+                f"the run is void, because the advisor has turned quick: its trial measured "
+                f"{latency.p50_ms:g} ms, which exceeds guard.advice_deadline_ms = "
+                f"{1000 * deadline_s:g}, but {_MAX_QUICK_CALL_COUNT} calls in a row took under "
+                'half of that deadline; set advisor.latency to its real times or to "measured"'
+            )
 
     def _reject_late_answer(self, answer: Answer, own_s: float, deadline_s: float) -> None:
         """Raise RunError if the call's hints would be late, since the simulation would apply them.
@@ -134,7 +152,7 @@ class BlockingCaller:
         raise RunError(
             f"the run is void, because the advisor has turned slow: without the host's delays, its "
             f"answer in round {answer.round} would take {1000 * age_s:.0f} ms, which exceeds "
-            f"guard.advice_deadline_ms = {1000 * deadline_s:g}, but its trial measured about "
+            f"guard.advice_deadline_ms = {1000 * deadline_s:g}, but its trial's latency gave "
             f"{answer.latency_us / 1000:.0f} ms; {remedy}"
         )
 
