@@ -129,3 +129,12 @@ def test_restored_nodes_keep_their_log_if_they_meet_the_abandoned_one_in_turn():
     network.run_for(10)
     assert list_stopped_nodes(network) == [0, 1, 2, 3]
     assert has_put(network, 0, put) and has_put(network, 1, put)
+
+
+@pytest.mark.xfail(strict=True, reason="undetectable: journal/conflict-rule.md")
+def test_quorum_without_a_voter_of_both_histories_keeps_the_put():
+    network, put = start_abandoned_history(6)
+    for node in (0, 1):
+        network.stop_node(node)
+    network.run_for(30)
+    assert list_stopped_nodes(network) or has_put(network, 2, put)
