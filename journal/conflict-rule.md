@@ -79,7 +79,11 @@ Take n = 3f + 3, and let all of S be down or cut off when the others meet. In a 
 n − q other nodes ran on from L's log while the rest of L was cut off, and then S was cut off. If the snapshot's round, height and session
 heads are all ahead, the rest of L has the same disks in both, and gets messages that differ only in digests of pruned blocks. It is a
 quorum with the others, so it must commit in the second execution, and therefore does in the first. If S then returns without its votes in
-the current certificates, it equals a lagging node. In this order a get can miss the put. The put stays in `replaced/`, for `--restore`.
+the current certificates, it equals a lagging node. In this order a get can miss the put.
+
+The disks together still show it, as a model that attacked this rule noticed. A snapshot's round is certified, so at most n − q correct nodes have
+a replaced log that skips it, and the q voters of L's last QC all do. If more than n − q + f have, `recover` lists their history. It can until two more
+snapshots have replaced such a node's log. Running nodes do not compare these rounds, so S's return stops nothing.
 
 The same holds for any n if S is rolled back once more, or loses its disks.
 

@@ -24,7 +24,6 @@ from gact.replication.messages.blocks import Proposal
 from gact.replication.messages.restart import ConflictNotice
 from gact.replication.messages.sync import SyncResponse
 from gact.standing.recovery.commands import recover_cluster, restore_cluster
-from gact.storage.replaced_logs import list_replaced_logs
 from tests.support.scripted_disks import (
     create_cluster,
     create_network,
@@ -175,19 +174,11 @@ def run_host_rollbacks(random, node_count, protocol):
         directory = Path(stack.enter_context(open_unsynced_directory("gact-conflict-")))
         cluster = create_cluster(directory / "cluster", stack, f"--nodes={node_count}")
         network = create_network(cluster)
-        is_undetectable = _return_hosts(random, network)
+        _return_hosts(random, network)
         for node in range(node_count):
             write_disk(cluster, network, node)
-        if PUT_VALUE in recover_as_printed(cluster):
-            return "reported" if list_stopped_nodes(network) else "recovered"
-        assert is_undetectable, "`recover` has dropped the put"
-        paths = [
-            [path]
-            for node in range(node_count)
-            for path in list_replaced_logs(cluster.get_data_directory(node), node)
-        ]
-        assert _restore_each(cluster, paths), "no disk has kept the put"
-        return "undetectable"
+        assert PUT_VALUE in recover_as_printed(cluster), "`recover` has dropped the put"
+        return "reported" if list_stopped_nodes(network) else "recovered"
 
 
 def _stores_put(network, disk):
@@ -197,7 +188,6 @@ def _stores_put(network, disk):
 
 
 def _return_hosts(random, network):
-    """Return whether a quorum may have met without any node that voted in both histories."""
     config, nodes = network.config, range(network.config.node_count)
     size = random.choice([1, config.node_count - config.quorum])
     order = random.sample(nodes, len(nodes))
@@ -218,6 +208,7 @@ def _return_hosts(random, network):
             network.start_node(node)
         network.run_for(random.choice([0, 0, 0.3, 5]))
     network.run_for(10)
+    # A quorum may then meet without any node that has voted in both histories.
     is_undetectable = bool(disturbed_nodes) and 2 * config.blocking_count - 2 >= config.quorum
     heights = list(map(network.get_height, nodes))
     if len(list_stopped_nodes(network)) > config.f:
@@ -228,7 +219,6 @@ def _return_hosts(random, network):
         nodes_without_put = [node for node in restored_nodes if not has_put(network, node, put)]
         tips = [network.get_replica(node).tree.tip for node in nodes_without_put]
         assert all(tip.round <= abandoned_round for tip in tips), "the put is lost"
-    return is_undetectable and not list_stopped_nodes(network)
 
 
 def run_schedule(index):

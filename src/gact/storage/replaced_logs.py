@@ -19,7 +19,13 @@ _ROUND_PREFIX = "round-"
 def list_replaced_logs(data_path: Path, node: int) -> list[Path]:
     """Return the oldest first."""
     paths = (data_path / REPLACED_DIRECTORY).glob(f"{_ROUND_PREFIX}*/{node}")
-    return sorted(paths, key=lambda path: (len(path.parent.name), path))
+    return sorted(paths, key=get_snapshot_round)
+
+
+def get_snapshot_round(copy_path: Path) -> int:
+    """Return the round of the snapshot that replaced the copy, or 0 if it has been renamed."""
+    number = copy_path.parent.name.removeprefix(_ROUND_PREFIX)
+    return int(number) if number.isdecimal() else 0
 
 
 def keep_replaced_log(data_path: Path, node: int, snapshot_round: int) -> None:

@@ -38,7 +38,7 @@ def execute_last_history(
         raise InputError(_describe_choices(cluster, error.comparison)) from None
     if 0 < len(later) < len(histories):
         kept = execute_last_history(cluster, _merge_disks(cluster, later), later, [])
-    elif not has_reported_conflict(histories):
+    elif not has_reported_conflict(histories, cluster.config):
         return kept
     return replace(kept, has_conflict=True)
 
@@ -75,7 +75,7 @@ def _describe_choices(cluster: ClusterDirectory, comparison: Comparison) -> str:
     ]
     for group in _group_histories(cluster, conflicting + unlinked):
         lines.append(f"It may lack the commands of: {_format_paths(group)}")
-        if nodes := find_rolled_back_nodes(group):
+        if nodes := find_rolled_back_nodes(group, cluster.config):
             command = ["gact", "cluster", "recover", "--directory", str(cluster.path)]
             command += [word for item in group for word in ("--restore", str(item.disk.path))]
             lines.append(

@@ -39,7 +39,7 @@ from gact.storage.inspection import (
     read_identity,
 )
 from gact.storage.recovery import has_unrecorded_votes
-from gact.storage.replaced_logs import list_replaced_logs
+from gact.storage.replaced_logs import get_snapshot_round, list_replaced_logs
 from gact.storage.signing import SignedRounds
 from gact.storage.signing_file import read_signing_record
 from gact.transport.membership import (
@@ -159,10 +159,21 @@ def _read_replaced_logs(
         copy = DiskCopy(disk.node, path)
         if state := read_copy(copy, cluster.get_disk_identity(disk.node), SignedRounds()):
             blocks.add_disk(state)
-            histories.append(
-                DiskHistory(copy, collect_block_digests(state), False, is_replaced=True)
+            digests, skipped_rounds = (
+                collect_block_digests(state),
+                _find_skipped_rounds(path, state),
             )
+            histories.append(DiskHistory(copy, digests, False, "", True, skipped_rounds))
     return histories
+
+
+def _find_skipped_rounds(path: Path, replaced: RecoveredState) -> range:
+    """Return the rounds up to the snapshot's in which the node had no block, and so no vote."""
+    rounds = [item.header.round for item in replaced.records if not isinstance(item, SafetyRecord)]
+    rounds.append(replaced.checkpoint.offer.qc.round if replaced.checkpoint else 0)
+    return range(
+        max(rounds) + 1, get_snapshot_round(path) + 1 if replaced.status == "intact" else 0
+    )
 
 
 def _hides_truncation(disk: DiskCopy, state: RecoveredState) -> bool:

@@ -10,6 +10,7 @@ from typing import NamedTuple
 from msgspec import Struct
 
 from gact.consensus.restart.epochs import KeptChain, SurvivingBlocks
+from gact.core.config import ClusterConfig
 from gact.replication.conflicts import FORGOTTEN_VOTE
 from gact.replication.records import RecoveredState, SafetyRecord
 from gact.standing.recovery.disk_copies import DiskCopy
@@ -22,6 +23,7 @@ class DiskHistory(Struct, frozen=True):
     is_current: bool  # by its node's last signing record
     conflict: str = ""  # the finding at which its node has stopped
     is_replaced: bool = False  # by a snapshot, so this is a copy in the node's data directory
+    skipped_rounds: range = range(0)  # from such a copy's last block to that snapshot
 
 
 class Comparison(NamedTuple):
@@ -64,13 +66,24 @@ def compare_histories(
     return comparison
 
 
-def find_rolled_back_nodes(histories: Sequence[DiskHistory]) -> set[int]:
-    """Return the nodes that have stopped at a forgotten vote, and may have run since a rollback."""
-    return {item.disk.node for item in histories if FORGOTTEN_VOTE in item.conflict}
+def find_rolled_back_nodes(histories: Sequence[DiskHistory], config: ClusterConfig) -> set[int]:
+    """Return the nodes that may have run since a rollback of more than f nodes.
+
+    Such a node has stopped at a forgotten vote, or has skipped a snapshot's round with too many
+    others: q nodes have voted in that round, so at most n - q correct ones have skipped it.
+    """
+    nodes = {item.disk.node for item in histories if FORGOTTEN_VOTE in item.conflict}
+    replaced = [item for item in histories if item.skipped_rounds]
+    for snapshot_round in {item.skipped_rounds[-1] for item in replaced}:
+        absent = {item.disk.node for item in replaced if snapshot_round in item.skipped_rounds}
+        if len(absent) > config.node_count - config.quorum + config.f:
+            nodes |= absent
+    return nodes
 
 
-def has_reported_conflict(histories: Sequence[DiskHistory]) -> bool:
-    return any(item.conflict for item in histories)
+def has_reported_conflict(histories: Sequence[DiskHistory], config: ClusterConfig) -> bool:
+    has_finding = any(item.conflict for item in histories)
+    return has_finding or bool(find_rolled_back_nodes(histories, config))
 
 
 def find_later_history(
@@ -89,7 +102,7 @@ def find_later_history(
     config = membership.config
     # Below a checkpoint, a disk of a later history can equal a lagging one. Without a restore in
     # the epoch, such a history needs more than f nodes that have forgotten votes.
-    if not (kept.has_conflict or has_reported_conflict(histories)):
+    if not (kept.has_conflict or has_reported_conflict(histories, config)):
         replaced = [item for item in unlinked if item.is_replaced]
         unlinked = [item for item in unlinked if not item.is_replaced]
         if membership.has_single_history:
@@ -104,7 +117,7 @@ def find_later_history(
     moved_nodes = {item.disk.node for item in others if item.is_replaced}
     max_absent_count = config.node_count - config.quorum
     is_kept_last = len(_find_current_nodes(holders) - moved_nodes) > max_absent_count
-    is_kept_last &= not find_rolled_back_nodes(others)
+    is_kept_last &= not find_rolled_back_nodes(others, config)
     is_other_last = len(_find_current_nodes(conflicting)) > max_absent_count
     if others and is_kept_last == is_other_last:
         raise AmbiguousHistoryError(Comparison(holders, conflicting, unlinked))
