@@ -106,6 +106,7 @@ The same holds for any n if S is rolled back once more, or loses its disks.
 
 - If a quorum of nodes returns to images that are a snapshot behind a surviving host, the cluster now halts for a `recover`, even if they have
   not run. Their disks do not show that. Within reach of blocks, they still catch up.
+- If more than n − q + f nodes return to images one after another, their replaced logs look like a second history, and `recover` asks for a choice.
 - A suspect waits for n − q + 1 peers, and starts its download up to a quarter of a base timeout later.
 - A standing node copies its data once per fetched snapshot, and keeps two such copies.
 - Frames have version 5, because a node of 0.4.0 would count no notice. So all nodes and clients upgrade together. A node's data has version 6.
@@ -116,3 +117,12 @@ The same holds for any n if S is rolled back once more, or loses its disks.
 responses and false notices. The others roll back a quorum, let the hosts return in a random order, and follow what `recover` prints.
 A fiftieth of the schedules of `gact explore` now delays a response with an anchor's rival, at n = 7 to 9. With the old bound, 9 of the first
 50 of those fail, and none with the new one. Their times fit Jolteon only: in Simplex the lagging node's own failed views shift them.
+
+| Run on 32 cores | Result |
+|---|---|
+| 5,000 scripted schedules at b4e1eea5 | 2 failed, which with the attacker's finds led to the suspect's query |
+| 20,000 at 449a9afd | None failed. 3,633 reached an anchor with a later rival. In 6, only an explicit `--restore` of a replaced log kept the put; `recover` has listed such logs since. |
+| `gact explore`, 5,000 per protocol at b4e1eea5 | No violation. This was before its late responses. |
+
+After the first run we corrected one assertion. It had required each restored node to keep the put. A node outside S may fetch the halted abandoned
+history, so it now requires that no QC extends that history.

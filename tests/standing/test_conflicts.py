@@ -2,6 +2,7 @@
 
 import re
 import shutil
+from copy import deepcopy
 
 import pytest
 
@@ -71,7 +72,7 @@ def test_recovery_lists_the_history_of_the_restored_nodes(cluster, restarted_nod
     network.run_for(10)
     assert list_stopped_nodes(network) == [0, 1, 2, 3]
     write_disks(cluster, network)
-    with pytest.raises(InputError, match="after a rollback of nodes 0-1"):
+    with pytest.raises(InputError, match="The rollback of nodes 0-1"):
         recover_cluster(cluster, [], True)
     assert PUT_VALUE in recover_as_printed(cluster)
 
@@ -113,6 +114,21 @@ def test_recovery_finds_the_put_after_a_quorum_has_continued_the_other_history(t
     assert not list_stopped_nodes(network)
     write_disks(cluster, network)
     assert PUT_VALUE in recover_as_printed(cluster)
+
+
+def test_hosts_that_were_restored_in_turn_need_no_choice(cluster):
+    network = run_scripted_history(cluster, [b"earlier"], 6)
+    images = deepcopy(network.disks)
+    network.submit_requests(network.build_request(value=b"later"))
+    network.run_until_commits(30)
+    for node in (0, 1):
+        network.disks[node] = images[node]
+        network.start_node(node)
+        network.run_until(lambda node=node: network.get_replica(node).restart.is_rejoined, 600)
+    network.run_until_commits(2)
+    assert network.disks[0].replaced and network.disks[1].replaced
+    write_disks(cluster, network)
+    assert b"later" in read_initial_snapshot(recover_cluster(cluster, [], False))
 
 
 def test_recovery_without_the_other_history_needs_a_confirmation(cluster):

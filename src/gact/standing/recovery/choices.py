@@ -79,16 +79,16 @@ def _describe_choices(cluster: ClusterDirectory, comparison: Comparison) -> str:
             command = ["gact", "cluster", "recover", "--directory", str(cluster.path)]
             command += [word for item in group for word in ("--restore", str(item.disk.path))]
             lines.append(
-                f"  These are from after a rollback of {name_nodes(nodes)}. Only if their nodes "
-                "have acknowledged commands since, keep those instead of the highest chain with: "
-                f"{shlex.join(command)} --accept-data-loss"
+                f"  The rollback of {name_nodes(nodes)} led to these. Only if a quorum was "
+                "restored together, and acknowledged commands while the highest chain's nodes were "
+                f"away, discard that chain with: {shlex.join(command)} --accept-data-loss"
             )
     lines.append(
         "Nothing was changed. If a copy lacks a fence, run `gact cluster down --fence` on every "
         "host, and copy the hosts again. Otherwise, instead of --from, pass --restore for each "
-        "data directory of the history to keep: the one that has acknowledged commands since a "
-        "rollback or a restore by version 0.2.0, or else the highest chain. Keep the other "
-        "directories, which have the only copies of their commands."
+        "data directory of the history to keep. That is the highest chain, unless a quorum has run "
+        "without it since a rollback or a restore by version 0.2.0. Keep the other directories, "
+        "which have the only copies of their commands."
     )
     return "\n".join(lines)
 
