@@ -10,6 +10,7 @@ from gact.verdict.bounds import (
     find_weakest_bound,
     pool_bounds,
 )
+from gact.verdict.results import HarmBound
 from gact.verdict.screening import count_stratum_trials
 from tests.verdict.test_intermittent_harms import build_spec
 
@@ -76,3 +77,9 @@ def test_stratum_probability_covers_all_faults_of_an_episode(interval_s):
 def test_forks_of_an_unlikely_leader_do_not_tighten_the_bound_of_a_likely_one():
     assert count_stratum_trials(build_first_episode("3", "4"), range(4)) == 4
     assert count_stratum_trials(build_first_episode("3", "4", "5", "10-15"), range(4)) == 1
+
+
+@pytest.mark.parametrize("probabilities", [(0.09, 0.6), (0.6, 0.09)])
+def test_pooled_stratum_has_its_highest_probability(probabilities):
+    [pooled] = pool_bounds(HarmBound((16, 28), True, x, 2, 0, 0.78) for x in probabilities)
+    assert (pooled.stratum_probability, pooled.trial_count) == (0.6, 4)

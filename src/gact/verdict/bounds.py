@@ -4,8 +4,6 @@ from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from math import ceil
 
-from msgspec.structs import replace
-
 from gact.verdict.results import BOUND_ERROR_PROBABILITY, HarmBound
 
 
@@ -30,10 +28,10 @@ def pool_bounds(bounds: Iterable[HarmBound]) -> list[HarmBound]:
     pooled = []
     for group in groups.values():
         counts = sum(item.trial_count for item in group), sum(item.loss_count for item in group)
-        upper_bound = compute_upper_bound(*counts)
-        pooled.append(
-            replace(group[0], trial_count=counts[0], loss_count=counts[1], upper_bound=upper_bound)
-        )
+        # The stratum is likelier in a smaller cluster, whose trials may have all the losses.
+        probability = max(item.stratum_probability for item in group)
+        stratum = group[0].episode_s, group[0].has_faulty_leader, probability
+        pooled.append(HarmBound(*stratum, *counts, compute_upper_bound(*counts)))
     return pooled
 
 
