@@ -8,9 +8,11 @@ from threading import Event
 
 import pytest
 
+from gact.errors import RunError
 from gact.runtime.launcher import inspection
 from gact.runtime.launcher.process_locks import get_node_name
 from gact.standing import cluster, file_sync
+from gact.transport.membership import ClusterDirectory
 from tests.support.standing import SHORT_ROUNDS, invoke_command, read_statuses, read_values
 
 pytestmark = pytest.mark.live
@@ -109,3 +111,10 @@ def test_start_waits_for_a_running_node_that_has_not_read_its_disk(directory):
     (directory / "status/3").write_bytes(b"")
     message = invoke_command(directory, "up", expected_status=3)
     assert "node 3 did not finish reading the data directory" in message
+
+
+def test_foreground_node_does_not_start_with_unsynced_files(directory, monkeypatch):
+    inject_sync_fault(monkeypatch, {directory / "nodes/1/genesis"}, raise_io_error)
+    monkeypatch.setattr(cluster, "prepare_start", lambda *_: pytest.fail("the node has started"))
+    with pytest.raises(RunError, match="node 1 cannot start: cannot sync"):
+        cluster.run_foreground_node(ClusterDirectory(directory), 1)
