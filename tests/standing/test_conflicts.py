@@ -2,6 +2,8 @@
 
 import re
 import shutil
+import subprocess
+import sys
 from copy import deepcopy
 
 import pytest
@@ -36,6 +38,21 @@ LEGACY_VOTE = (
     "has voted in round 20 after it forgot its vote of round 90, so it and a peer may have "
     "committed conflicting logs"
 )
+NODE_SCRIPT = """
+import sys
+from pathlib import Path
+from unittest.mock import patch
+from gact.errors import RunError
+from gact.replication.conflicts import ConflictFoundError
+from gact.standing.cluster import run_foreground_node
+from gact.transport.membership import ClusterDirectory
+
+def handle_timers(replica):
+    raise {"conflict": ConflictFoundError, "other": RunError}[sys.argv[2]](sys.argv[3])
+
+with patch("gact.consensus.protocol.handle_timers", handle_timers):
+    run_foreground_node(ClusterDirectory(Path(sys.argv[1])), 0)
+"""
 
 
 @pytest.fixture
@@ -178,3 +195,25 @@ def test_node_with_a_conflict_exits_at_each_start_and_advises_keeping_its_disk(t
     for result in results:
         assert re.search("node 0 has voted in round 20.*Keep every disk", result.stderr)
         assert "replace" not in result.stderr
+
+
+@pytest.mark.parametrize("kind", ["conflict", "other"])
+def test_only_a_conflict_keeps_a_running_node_stopped_until_its_disk_is_replaced(
+    tmp_path, stack, kind
+):
+    cluster = create_cluster(tmp_path / "cluster", stack, "--set=cluster.base_timeout_ms=1000")
+    write_disk(cluster, run_scripted_history(cluster, [b"value"], 6), 0)
+
+    def run_failing_node(*arguments):
+        """Return the error of a real node, whose first timer fails unless it is stopped."""
+        command = [sys.executable, "-c", NODE_SCRIPT, str(cluster.path), *arguments]
+        result = subprocess.run(command, capture_output=True, text=True, timeout=150, check=False)
+        return result.stderr.splitlines()[-1]
+
+    assert "first evidence" in run_failing_node(kind, "first evidence")
+    expected = "first evidence" if kind == "conflict" else "second evidence"
+    assert expected in run_failing_node("other", "second evidence")
+    warnings = run_process(cluster.path, "cluster", "status").stderr
+    assert ("node 0 cannot start" in warnings) == (kind == "conflict")
+    shutil.rmtree(cluster.get_data_directory(0))
+    assert "third evidence" in run_failing_node("other", "third evidence")
