@@ -120,7 +120,7 @@ class FaultInjector:
         nodes = self._select_lost_disks()
         self._kill_nodes(self._nodes)
         for node in nodes:
-            path = self._random.choice(sorted(self._disks[node].iterdir()))
+            path = self._random.choice(list_disk_files(self._disks[node]))
             data = path.read_bytes()
             offset = self._random.randint(0, len(data))
             tail = self._random.choice([b"", b"\xff" * 8 + data[offset + 8 :]])
@@ -230,8 +230,13 @@ class FaultInjector:
         return first_s, float("inf")
 
 
+def list_disk_files(data_directory):
+    """Return the files from which the node starts, and so not its copies of replaced logs."""
+    return sorted(path for path in data_directory.iterdir() if not path.is_dir())
+
+
 def scan_disk(data_directory):
     """Return the ids of the puts to unique keys whose values are in a node's files."""
     pattern = re.compile(re.escape(UNIQUE_MARKER) + b"(.{8})", re.DOTALL)
-    contents = (path.read_bytes() for path in data_directory.iterdir())
+    contents = (path.read_bytes() for path in list_disk_files(data_directory))
     return {int.from_bytes(match, "little") for data in contents for match in pattern.findall(data)}

@@ -6,7 +6,7 @@ import sys
 import time
 
 from tests.audit.cli import run_gact
-from tests.audit.faults import FaultInjector
+from tests.audit.faults import FaultInjector, list_disk_files
 
 
 def get_previous_directory(directory):
@@ -46,7 +46,7 @@ class Operator(FaultInjector):
         """Byzantine nodes present old data and old signing records as part of the quorum."""
         nodes = set(self._nodes).difference(self._correct_nodes)
         processes = self._suspend_nodes(nodes)
-        paths = [path for node in nodes for path in self._disks[node].iterdir()]
+        paths = [path for node in nodes for path in list_disk_files(self._disks[node])]
         paths += map(self._get_signing_path, nodes)
         contents = {path: path.read_bytes() for path in paths}
         for process in processes:
