@@ -17,6 +17,11 @@ finding with an earlier one exits with 3, and each unmatched finding or node cou
   directories would exchange the two findings.
 - Planned findings without a result take part. Otherwise an added advisor would "replace" one that a deadline left pending.
 
+A model that attacked the fix found two more cases. Renamed entries that differed only in their node count were matched
+crosswise, so node counts and seeds now break ties, and a split or merged entry continues each node count from its predecessor.
+An option that moved from the candidate's entry to production's left the next candidate unmatched, so the matching by entry wins
+if it matches more findings.
+
 **Tests.** `test_edited_campaign_reports_exactly_the_planted_regressions` and the tests of matching above it in
 `tests/series/test_changes.py`; `test_night_that_shares_nothing_does_not_pass`.
 

@@ -33,6 +33,27 @@ These were tried on a pool of 480 experiments with the seeds 1 to 24.
 | A step of d view changes has the probability 1/(5d), as for Poisson counts | It passed the pool, but failed 3 of the original case's 12 pairs. With two crashed nodes, the count is 0 or 2 more often than 1. |
 | A standard deviation of at least 0.5% | Two paired seeds found 0.5% of the 30% regressions. The floor is now 0.1%. |
 
+## Error rates
+
+`benchmarks/gate_errors.py --pairs 300`, on 720 experiments of `benchmarks/gate_pool.toml` that 0.4.0 simulated. Their seeds, and one
+of their five scenarios, were not used to choose the rule. A night has all five findings. A planted regression multiplies one finding's
+advised latencies. Each cell is 0.4.0's share of the pairs, and then the new one.
+
+| Seeds | Shared by the nights | Unchanged model regresses | 10% is found | 30% is found |
+|---|---|---|---|---|
+| 2 | yes | 2.0%, 0% | 38%, 6% | 43%, 43% |
+| 2 | no | 5.0%, 0.3% | 20%, 22% | 20%, 35% |
+| 3 | yes | 3.0%, 0% | 45%, 46% | 58%, 56% |
+| 3 | no | 1.3%, 0% | 20%, 35% | 23%, 65% |
+| 5 | yes | 0%, 0% | 72%, 78% | 99%, 99% |
+| 5 | no | 0%, 0.7% | 43%, 82% | 88%, 100% |
+| 10 | yes | 0%, 0% | 99%, 100% | 100%, 100% |
+| 10 | no | 0.7%, 1.7% | 89%, 97% | 100%, 100% |
+
+Over all 2,400 pairs, 36 false alarms became 8. A row's rate is uncertain by about a point, and the pairs are independent only given
+the pool. Ten unshared seeds had 1.9% on the first pool too, so that case may be slightly above 1%. The cost is the 10% regression
+with two shared seeds. The original case went from 8 of 30 pairs to 0 of 12, but it also shaped the rule.
+
 ## Limits
 
 A model that flips one coin per run, in a scenario without a failed view, can still tie: in at most 1 of 16 nights per finding

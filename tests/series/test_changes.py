@@ -253,6 +253,45 @@ def test_added_advisor_does_not_replace_a_pending_one(build_night):
     assert count_regressions([build_night(entries[:1]), new]) == [0, 0]
 
 
+@pytest.mark.parametrize(
+    ("old_counts", "new_counts"),
+    [
+        ({"small": [4], "large": [7]}, {"a": [4], "b": [7]}),
+        ({"a": [4], "b": [7]}, {"a": [7], "b": [4]}),
+        ({"a": [4, 7]}, {"a": [4], "b": [7]}),
+        ({"a": [4], "b": [7]}, {"a": [4, 7]}),
+    ],
+)
+def test_node_counts_are_followed_across_entries(build_night, old_counts, new_counts):
+    old, new = (
+        [build_entry(x, node_counts=y) for x, y in counts.items()]
+        for counts in (old_counts, new_counts)
+    )
+    nights = [
+        build_night(old, lambda spec: scale_latency(spec.cluster.node_count)),
+        build_night(new, lambda spec: scale_latency(4 if spec.cluster.node_count == 4 else 9)),
+    ]
+    result = compare_nights(*nights)
+    assert (count_regressions(nights), result.compared_count) == ([0, 1], len(new))
+
+
+def test_promoted_checkpoint_does_not_hide_the_next_candidate(build_night):
+    def measure(spec):
+        return scale_latency(2 if spec.advisor.options["checkpoint"] == 3 else 1)
+
+    nights = [
+        build_night(
+            [
+                build_entry(name, advisor={"options": {"checkpoint": first + index}})
+                for index, name in enumerate(("production", "candidate"))
+            ],
+            measure,
+        )
+        for first in (1, 2)
+    ]
+    assert count_regressions(nights) == [0, 1]
+
+
 def test_changed_scenario_is_a_new_finding(build_night):
     old = build_night([build_entry()])
     new = build_night([build_entry(duration_s=4)], lambda _: {"liveness": "harmed"})

@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
+from itertools import filterfalse
 from typing import Literal, NamedTuple
 
 from gact.campaign.analysis.effects import PooledMetric
@@ -95,12 +96,21 @@ class History:
         identities = [*(item.identity for item in night.findings), *night.pending_identities]
         retired_indexes = set(range(len(self.series))) - self._planned_indexes
         matches = match_findings([x.identity for x in self.series], identities, retired_indexes)
+        earlier = [(series, series.identity) for series in self.series]
         for index, identity in enumerate(identities):
-            if index in matches:
-                self.series[matches[index]].identity = identity
-            else:
+            if index not in matches:
                 matches[index] = len(self.series)
                 self.series.append(Series(identity=identity))
+        # An entry may have taken over node counts from one with equal settings, before or now.
+        aliases = [*earlier, *((self.series[y], identities[x]) for x, y in matches.items())]
+        for index, identity in enumerate(identities):
+            series = self.series[matches[index]]
+            for count in filterfalse(series.has_tested, identity.node_counts):
+                for other, alias in aliases:
+                    is_equal = any(map(alias.has_equal_settings, (identity, series.identity)))
+                    if is_equal and other.has_tested(count):
+                        series.adopt_references(other, count)
+            series.identity = identity
         self._planned_indexes = set(matches.values()) or self._planned_indexes
         return [matches[index] for index in range(len(identities))]
 
@@ -255,7 +265,9 @@ def _list_gaps(series: Series, finding: NightFinding) -> Iterator[str]:
             counts_by_gap[f"too few seeds to test its effects: a night has {seeds}"].append(count)
     for text, counts in counts_by_gap.items():
         yield text + _describe_scope(finding, counts)
-    if removed_counts := series.latest.subsets.keys() - finding.subsets.keys():
+    if series.findings and (
+        removed_counts := series.latest.subsets.keys() - finding.subsets.keys()
+    ):
         yield f"has no result{_describe_scope(finding, sorted(removed_counts))}"
 
 

@@ -1,6 +1,7 @@
 """The earlier results of each finding, with which the next night is compared."""
 
 from collections.abc import Iterable
+from copy import deepcopy
 
 from msgspec import Struct, field
 
@@ -60,6 +61,16 @@ class Series(Struct, kw_only=True):
 
     def has_tested(self, node_count: int | None = None) -> bool:
         return node_count in self.statuses and self.statuses[node_count].tested_count > 0
+
+    def adopt_references(self, other: "Series", node_count: int) -> None:
+        """Continue `node_count` from `other`, as after entries were split or merged."""
+        self.statuses[node_count] = deepcopy(other.statuses[node_count])
+        self.statuses.setdefault(None, deepcopy(other.statuses[node_count]))
+        for own, others in (
+            (self.last_effects, other.last_effects),
+            (self.base_effects, other.base_effects),
+        ):
+            own.update({key: item for key, item in others.items() if key[0] == node_count})
 
     def add_finding(
         self,
