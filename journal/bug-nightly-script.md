@@ -9,6 +9,8 @@
 | An experiment named "control" without an advisor dated its night earlier. | Its run is a hard link into the store. | Such runs date nothing, and the lock file does. | `test_run_from_the_store_does_not_date_its_night` |
 | `night.json` stayed current after a new provisional verdict. | Its key had only final verdicts. | It also has the provisional ones and the progress file. | `test_summary_follows_a_provisional_verdict` |
 
+A model that attacked the fix found that one `gact run` result among the nights still blocked `prune`. It is now skipped too.
+
 Deleting `junit.xml` first was not enough: a second attempt on the same date would copy the night's own earlier report.
 
 **Cost.** None measured. A start time that 0.4.0 has already stored too early stays.

@@ -49,9 +49,10 @@ def test_headline_names_a_failed_promise_and_advice_that_was_never_in_force(outc
     assert (
         "promise trace failed in 1" in summarize_outcomes(fail_promise(outcomes[0])).headline.text
     )
-    metrics = replace(outcomes[0].verdict.advised, advised_mode_fraction=0)
-    overview = summarize_outcomes(replace_verdict(outcomes[0], advised=metrics))
-    assert "but advice was never in force" in overview.headline.text
+    for fraction, word in ((0, "never"), (0.05, "rarely")):
+        metrics = replace(outcomes[0].verdict.advised, advised_mode_fraction=fraction)
+        overview = summarize_outcomes(replace_verdict(outcomes[0], advised=metrics))
+        assert f"but advice was {word} in force" in overview.headline.text
 
 
 @pytest.mark.parametrize(

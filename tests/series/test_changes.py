@@ -212,6 +212,20 @@ def test_incomplete_night_hides_no_regression(build_nights, seed_count, outage):
     assert compare_nights(*nights[:2]).compared_count == min(seed_count, 1)
 
 
+@pytest.mark.parametrize("seed_count", [0, 1])
+def test_unfinished_night_of_the_regressed_model_hides_no_regression(build_night, seed_count):
+    generator = Random(1)
+
+    def build_partial_night(ratio, count):
+        return build_night(
+            [build_entry(seeds="1-10")],
+            lambda spec: scale_latency(ratio, generator, 0.03) if spec.seed <= count else None,
+        )
+
+    nights = [build_partial_night(*x) for x in ((0.7, 10), (1, seed_count), (1, 10))]
+    assert count_regressions(nights) == [0, 0, 1]
+
+
 def test_drift_is_a_regression_once_it_is_material(build_nights):
     nights = build_nights([scale_latency(1.02**index) for index in range(5)])
     expected = ["the effect on mean latency went from 0% to +6.1% since night 0"]

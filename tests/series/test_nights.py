@@ -129,12 +129,12 @@ def test_paths_without_results_block_no_other_night(nights, tmp_path):
     unrelated.mkdir()
     with lock_output_directory(unstarted, "campaign.json"):
         pass
-    paths = *nights[:2], stray, unrelated, unstarted
+    paths = *nights[:2], stray, unrelated, unstarted, next(nights[2].glob("experiments/*"))
     trend = "trend", *paths, "-o", tmp_path, "--fail-on", "regression"
     assert "failed is the latest night" in run_gact(*trend, exit_status=3).stderr
     os.utime(unstarted, (1, 1))
     for result in (run_gact(*trend), run_gact("prune", *paths, "--dry-run")):
-        assert result.stderr.count("skipped: ") == 3
+        assert result.stderr.count("skipped: ") == 4
     run_gact(*trend, tmp_path / "misspelled", exit_status=2)
     run_gact("prune", stray, exit_status=2)
 

@@ -129,7 +129,8 @@ def select_nights(paths: Sequence[Path]) -> tuple[dict[Path, NightSummary], list
     """Return the summaries by resolved path, and the paths that have no readable results.
 
     A pattern such as `nights/*` also matches stray files, and nights that failed before their plan.
-    It is an error if a path does not exist, or if none has results.
+    A single run among campaigns is skipped too. It is an error if a path does not exist, or if none
+    has results.
     """
     if missing := [path for path in paths if not os.path.lexists(path)]:
         raise InputError(f"{missing[0]}: no such directory; expected the results of a campaign")
@@ -142,6 +143,11 @@ def select_nights(paths: Sequence[Path]) -> tuple[dict[Path, NightSummary], list
             skipped.append(SkippedPath(path, result, start_time_s))
         else:
             nights[path] = result
+    if any(night.is_campaign for night in nights.values()):
+        for path in [path for path, night in nights.items() if not night.is_campaign]:
+            del nights[path]
+            error = InputError(f"{path} is one run; expected a campaign, as in the other paths")
+            skipped.append(SkippedPath(path, error, None))
     if not nights:
         raise skipped[0].error
     return nights, skipped

@@ -104,7 +104,7 @@ def match_findings(
             _select_closest(in_entry + renamed),
             _select_closest(in_entry, renamed),
         )
-        matches |= max(by_settings, by_entry, key=len)
+        matches |= by_entry if len(by_entry) > len(by_settings) else by_settings
     return matches
 
 
