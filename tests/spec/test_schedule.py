@@ -170,3 +170,10 @@ def test_draw_keeps_within_f_beside_a_later_fault_that_it_does_not_overlap(node_
         assert count_max_faulty(spec) == spec.cluster.get_f()
         for item in spec.draw_schedule().faults:
             assert len(item.nodes) == len(spec.resolve_nodes(item.spec.nodes))
+
+
+@pytest.mark.xfail(strict=True, reason="the draw may take a node that only the first set has")
+def test_draw_between_two_fixed_faults_takes_their_common_node():
+    entries = [("0,1", 1, 5), ("random:1", 4, 10), ("0,4", 6, 10)]
+    faults = [{"nodes": nodes, "window_s": window_s} for nodes, *window_s in entries]
+    assert {count_max_faulty(build_spec(seed, 7, faults=faults)) for seed in SEEDS} == {2}

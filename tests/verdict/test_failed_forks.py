@@ -181,6 +181,23 @@ def test_killed_fork_is_retried(tmp_path, monkeypatch):
     assert list_digests(tmp_path / "retried") == list_digests(tmp_path / "undisturbed")
 
 
+@pytest.mark.parametrize("kind", ["neutral", "none"])
+def test_fork_that_failed_with_its_run_is_repeated_as_a_trial(tmp_path, monkeypatch, kind):
+    def run_or_fail(simulation, arm_spec, *arguments):
+        if arm_spec.advisor.kind == kind and not (output / "control/manifest.json").exists():
+            raise OSError("No space left on device")
+        return run_episode(simulation, arm_spec, *arguments)
+
+    run_episode, output = forks.run_fork_episode, tmp_path / "output"
+    monkeypatch.setattr(forks, "run_fork_episode", run_or_fail)
+    spec = build_experiment(TABLES | {"advisor": {"kind": "neutral"}})
+    verdict = gact.run_experiment(spec, output, "sim")
+    arm = "control" if kind == "none" else "advised"
+    assert f"{arm}/trials/8s-faulty-leader-0" in verdict.trial_digests
+    assert (verdict.safety, verdict.liveness) == ("unharmed", "unharmed")
+    assert "No space" not in str(verdict.warnings)
+
+
 @pytest.mark.parametrize("kind", ["good", "none"])
 def test_crash_in_a_fork_is_a_finding_beside_the_violation_of_its_run(monkeypatch, kind):
     monkeypatch.setattr(forks, "run_fork_episode", lambda *_: 1 / 0)

@@ -107,6 +107,12 @@ class Assessment:
         self.pair_request: PairRequest | None = None
         self.fork_request: dict[int, tuple[ForksSpec, ...]] = {}  # by pair index
         self.has_requested_forks = True  # in `fork_request`, so the next assessment can read them
+        # A fork that failed with its run is repeated first, whatever the others have decided.
+        failed_names = {name for arm in self.arms.values() for name in arm.failed_forks}
+        if failed_forks := [item for item in missing_forks if item[1].name in failed_names]:
+            self.fork_request = build_fork_request({}, failed_forks)
+            self.has_requested_forks = False
+            return
         if not any(result.is_undecided for result in self.results.values()):
             return
         request: PairRequest | None
