@@ -33,4 +33,10 @@ equalled the advised fork, and every such harm went to replicate pairs. There it
 
 **Limit.** Withdrawal removes what the delay invents too, so the streak needs its own rule.
 
+**An open false alarm.** `wan-short-rounds` with `hung` is `harmed` with the seed 702610. Leaders are probed 36 views
+ahead at an interval of 50 ms, so the forks of the crash's end at 32 s start at 2 s, and contain all of the advice, which
+ends at 10 s. The five withdrawn forks that I compared have exactly their controls' gaps, so the advice causes the
+difference. Probably it only shifts the position in the views, after the arms were aligned and 30 s before the stratum's
+fixed position matters. Aligning just before the episode's window would remove that; it was not built.
+
 **Tests.** `tests/verdict/test_inheritance.py`. One case hides the selected leader from the list of known accidents.
