@@ -73,6 +73,10 @@ nodes of L. Its blocks either contradict invariant 1 or 2, or are pruned, so tha
 A stopped node signs and installs nothing. Any other node that has voted since its last checkpoint copies its data before a snapshot replaces it.
 The voters of L's last QC have, so each of them keeps the put. `recover` reads these copies and the stored findings.
 
+**Open.** This argument fixes one QC. If the surviving hosts stopped at different QCs, S depends on which one a node sees first. At n = 7, nodes that
+fetched the snapshot on a QC without their votes then saw their votes in a later one, were no suspects any more, and formed a quorum. A model that
+attacked the rule showed that on live nodes. It is detectable: such a node should stay suspect until it has rejoined, across restarts too.
+
 ## What remains undetectable
 
 Take n = 3f + 3, and let all of S be down or cut off when the others meet. In a second execution nobody was rolled back: S and the
@@ -82,7 +86,7 @@ quorum with the others, so it must commit in the second execution, and therefore
 the current certificates, it equals a lagging node. In this order a get can miss the put.
 
 The disks together still show it, as a model that attacked this rule noticed. A snapshot's round is certified, so at most n − q correct nodes have
-a replaced log that skips it, and the q voters of L's last QC all do. If more than n − q + f have, `recover` lists their history. It can until two more
+a replaced log that skips it or a current disk that ends before it, and the q voters of L's last QC all do. If more than n − q + f have, `recover` lists their history. It can until two more
 snapshots have replaced such a node's log. Running nodes do not compare these rounds, so S's return stops nothing.
 
 The same holds for any n if S is rolled back once more, or loses its disks.
@@ -108,7 +112,8 @@ The same holds for any n if S is rolled back once more, or loses its disks.
   not run. Their disks do not show that. Within reach of blocks, they still catch up.
 - If more than n − q + f nodes return to images one after another, their replaced logs look like a second history, and `recover` asks for a choice.
 - A suspect waits for n − q + 1 peers, and starts its download up to a quarter of a base timeout later.
-- A standing node copies its data once per fetched snapshot, and keeps two such copies.
+- A standing node copies its data once per fetched snapshot, and keeps two such copies. At first a full volume then stopped a node that had only
+  lagged. It now drops its copies, and makes none, while less than three times its data is free. Such a node can lose a put beyond f.
 - Frames have version 5, because a node of 0.4.0 would count no notice. So all nodes and clients upgrade together. A node's data has version 6.
 
 ## Tests

@@ -118,13 +118,16 @@ def test_recovery_does_not_count_a_node_that_a_snapshot_has_moved_to_the_highest
     assert PUT_VALUE in recover_as_printed(cluster)
 
 
-def test_recovery_finds_the_put_after_a_quorum_has_continued_the_other_history(tmp_path, stack):
+@pytest.mark.parametrize("late_nodes", [(), (0, 1)], ids=["stopped", "returned"])
+def test_recovery_finds_the_put_after_a_quorum_has_continued_the_other_history(
+    tmp_path, stack, late_nodes
+):
     cluster = create_cluster(tmp_path / "cluster", stack, "--nodes=6")
     network = create_network(cluster)
     put_beside_abandoned_history(network, [0, 1, 4, 5], [0, 1, 2, 3], 30)
     for node in (0, 1):
         network.stop_node(node)
-    for nodes, block_count in (((4, 5), 12), ((0, 1), 2)):
+    for nodes, block_count in (((4, 5), 12), (late_nodes, 2)):
         for node in nodes:
             network.start_node(node)
         network.run_until_commits(block_count, 600)

@@ -3,6 +3,7 @@
 import asyncio
 import errno
 import os
+import sys
 import time
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -140,7 +141,10 @@ class NodeDisk:
         if self._data_path is not None and effect.replaces_votes:
             snapshot_round = effect.checkpoint.offer.anchor.round
             with self._store.hold_files():
-                keep_replaced_log(self._data_path, self._node_id, snapshot_round)
+                is_kept = keep_replaced_log(self._data_path, self._node_id, snapshot_round)
+            if not is_kept:
+                message = f"{self._data_path} has no space for a copy of the replaced log"
+                print(f"node {self._node_id}: {message}", file=sys.stderr)
         self._store.save_checkpoint(effect.checkpoint, effect.safety)
 
     def _submit_job(

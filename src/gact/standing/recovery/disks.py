@@ -8,6 +8,7 @@ from typing import NamedTuple
 from gact.consensus.restart.epochs import (
     SurvivingBlocks,
 )
+from gact.core.environment import NEVER
 from gact.errors import InputError
 from gact.replication.records import RecoveredState, SafetyRecord
 from gact.replication.shared import SharedWork
@@ -125,7 +126,11 @@ def read_disks(
         if state:
             blocks.add_disk(state)
             digests = collect_block_digests(state)
-            histories.append(DiskHistory(disk, digests, status == "intact", state.conflict))
+            is_current = status == "intact"
+            skipped_rounds = _find_skipped_rounds(state, NEVER if is_current else 0)
+            histories.append(
+                DiskHistory(disk, digests, is_current, state.conflict, False, skipped_rounds)
+            )
         histories += _read_replaced_logs(cluster, disk, blocks)
         if state and status == "intact":
             stored = [item.voted_round for item in state.records if isinstance(item, SafetyRecord)]
@@ -161,19 +166,17 @@ def _read_replaced_logs(
             blocks.add_disk(state)
             digests, skipped_rounds = (
                 collect_block_digests(state),
-                _find_skipped_rounds(path, state),
+                _find_skipped_rounds(state, get_snapshot_round(path)),
             )
             histories.append(DiskHistory(copy, digests, False, "", True, skipped_rounds))
     return histories
 
 
-def _find_skipped_rounds(path: Path, replaced: RecoveredState) -> range:
-    """Return the rounds up to the snapshot's in which the node had no block, and so no vote."""
-    rounds = [item.header.round for item in replaced.records if not isinstance(item, SafetyRecord)]
-    rounds.append(replaced.checkpoint.offer.qc.round if replaced.checkpoint else 0)
-    return range(
-        max(rounds) + 1, get_snapshot_round(path) + 1 if replaced.status == "intact" else 0
-    )
+def _find_skipped_rounds(state: RecoveredState, last_round: int) -> range:
+    """Return the rounds after the last block of `state`, in which its node cannot have voted."""
+    rounds = [item.header.round for item in state.records if not isinstance(item, SafetyRecord)]
+    rounds.append(state.checkpoint.offer.qc.round if state.checkpoint else 0)
+    return range(max(rounds) + 1, last_round + 1 if state.status == "intact" else 0)
 
 
 def _hides_truncation(disk: DiskCopy, state: RecoveredState) -> bool:

@@ -23,7 +23,7 @@ class DiskHistory(Struct, frozen=True):
     is_current: bool  # by its node's last signing record
     conflict: str = ""  # the finding at which its node has stopped
     is_replaced: bool = False  # by a snapshot, so this is a copy in the node's data directory
-    skipped_rounds: range = range(0)  # from such a copy's last block to that snapshot
+    skipped_rounds: range = range(0)  # after its last block, and up to such a snapshot
 
 
 class Comparison(NamedTuple):
@@ -73,9 +73,9 @@ def find_rolled_back_nodes(histories: Sequence[DiskHistory], config: ClusterConf
     others: q nodes have voted in that round, so at most n - q correct ones have skipped it.
     """
     nodes = {item.disk.node for item in histories if FORGOTTEN_VOTE in item.conflict}
-    replaced = [item for item in histories if item.skipped_rounds]
+    replaced = [item for item in histories if item.is_replaced and item.skipped_rounds]
     for snapshot_round in {item.skipped_rounds[-1] for item in replaced}:
-        absent = {item.disk.node for item in replaced if snapshot_round in item.skipped_rounds}
+        absent = {item.disk.node for item in histories if snapshot_round in item.skipped_rounds}
         if len(absent) > config.node_count - config.quorum + config.f:
             nodes |= absent
     return nodes
