@@ -76,6 +76,7 @@ The voters of L's last QC have, so each of them keeps the put. `recover` reads t
 **Open.** This argument fixes one QC. If the surviving hosts stopped at different QCs, S depends on which one a node sees first. At n = 7, nodes that
 fetched the snapshot on a QC without their votes then saw their votes in a later one, were no suspects any more, and formed a quorum. A model that
 attacked the rule showed that on live nodes. It is detectable: such a node should stay suspect until it has rejoined, across restarts too.
+`test_nodes_that_meet_two_abandoned_qcs_in_turn_do_not_extend_them` is expected to fail.
 
 ## What remains undetectable
 
@@ -131,3 +132,6 @@ A fiftieth of the schedules of `gact explore` now delays a response with an anch
 
 After the first run we corrected one assertion. It had required each restored node to keep the put. A node outside S may fetch the halted abandoned
 history, so it now requires that no QC extends that history.
+
+In those runs the abandoned history was meant to lose views by dropped proposals, but nodes fetched them. So the rounds exposed the conflict
+more often than intended. The schedules now drop votes, and 120 of them have passed.

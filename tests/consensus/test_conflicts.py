@@ -8,6 +8,7 @@ import pytest
 from gact.core.effects import ExitProcess, Transmission
 from gact.replication import conflicts
 from gact.replication.messages.restart import ConflictNotice, RollbackQuery
+from gact.replication.messages.rounds import Vote
 from tests.support.conflict_schedules import (
     has_put,
     list_stopped_nodes,
@@ -138,3 +139,36 @@ def test_quorum_without_a_voter_of_both_histories_keeps_the_put():
         network.stop_node(node)
     network.run_for(30)
     assert list_stopped_nodes(network) or has_put(network, 2, put)
+
+
+@pytest.mark.xfail(strict=True, reason="open: journal/conflict-rule.md")
+def test_nodes_that_meet_two_abandoned_qcs_in_turn_do_not_extend_them():
+    network = ScriptedNetwork(7, snapshot_interval_block_count=8)
+    network.run_until_commits(2)
+    images = deepcopy(network.disks)
+    network.drop_messages(lambda sender, destination, message: isinstance(message, Vote))
+    network.run_to_round(network.config.views.get_last_round(16), 600)
+    network.drop_messages(lambda sender, _, message: sender in (3, 4) and type(message) is Vote)
+    network.run_until_commits(40, 600)
+    network.stop_node(5)
+    network.drop_messages(lambda sender, _, message: sender == 2 and type(message) is Vote)
+    network.run_until_commits(12, 600)
+    network.drop_messages(lambda sender, destination, message: True)
+    network.run_for(0.1)
+    abandoned_height = network.get_replica(6).tree.tip.height
+    network.stop_node(6)
+    network.drop_messages(lambda sender, destination, message: False)
+    for node in range(5):
+        network.disks[node] = images[node]
+        network.start_node(node)
+    network.run_until_commits(3, 600)
+    for node in range(5):
+        network.stop_node(node)
+    for nodes in ((5, 3, 4), (6,), (2,), (0,)):
+        for node in nodes:
+            network.start_node(node)
+        network.run_for(10)
+    network.stop_node(0)
+    network.start_node(1)
+    network.run_for(60)
+    assert network.get_height(6) <= abandoned_height

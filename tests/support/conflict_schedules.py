@@ -22,6 +22,7 @@ from gact.durable_files import open_unsynced_directory
 from gact.errors import InputError
 from gact.replication.messages.blocks import Proposal
 from gact.replication.messages.restart import ConflictNotice
+from gact.replication.messages.rounds import Vote
 from gact.replication.messages.sync import SyncResponse
 from gact.standing.recovery.commands import recover_cluster, restore_cluster
 from tests.support.scripted_disks import (
@@ -122,7 +123,7 @@ def put_beside_abandoned_history(network, writers, restored_nodes, block_count, 
     network.reset_sessions()
     if is_hidden:
         network.submit_requests(*(network.build_request(value=b"abandoned") for _ in range(3)))
-        network.drop_messages(lambda sender, destination, message: isinstance(message, Proposal))
+        network.drop_messages(lambda sender, destination, message: isinstance(message, Vote))
         network.run_to_round(network.config.views.get_last_round(16), 600)
         network.drop_messages(lambda sender, destination, message: False)
     network.run_until_commits(block_count, 600)
