@@ -9,11 +9,15 @@ import gact
 from gact.campaign.analysis.findings import compute_findings
 from gact.campaign.outcomes import read_outcomes
 from gact.evidence.documents import write_document
+from gact.evidence.integrity import list_run_mismatches
 from gact.evidence.layout import PRUNED_FILE
 from gact.experiment import runner
 from gact.experiment.recheck import recheck_experiment
-from gact.verdict.experiment import read_verdict
+from gact.series.retention import prune_runs
+from gact.verdict.experiment import assess_directory, read_verdict
 from gact.verdict.results import Harm
+from gact.verdict.summary import load_summary
+from gact.verdict.trials import list_trial_requests
 from tests.campaign.support import disturb_jobs, run_command, run_gact, write_campaign
 
 HEADER = """
@@ -126,8 +130,13 @@ def test_new_experiment_repeats_the_pruned_trials_of_its_control(tmp_path):
     assert list(tmp_path.glob(f"output/controls/*/trials/*/{PRUNED_FILE}"))
     run_with_limits(tmp_path, text.replace("[1]", "[1, 2]"), max_harm_probability=0.7)
     old, new = read_outcomes(tmp_path / "output").outcomes
+    trials = [new.directory / name for name in new.verdict.trial_digests if "control" in name]
+    assert trials and not any(map(list_run_mismatches, trials))
     assert recheck_experiment(new.directory).verdict == new.verdict
     assert recheck_experiment(old.directory).verdict == old.verdict
+    # As after an interruption, only the advised run has its new trial.
+    prune_runs({trials[0]: list(trials[0].glob("trace/*"))})
+    assert list(list_trial_requests(assess_directory(new.directory, load_summary))) == ["control"]
 
 
 def test_resumption_restores_a_link_that_an_interrupted_extension_changed(tmp_path):
