@@ -78,6 +78,10 @@ fetched the snapshot on a QC without their votes then saw their votes in a later
 attacked the rule showed that on live nodes. It is detectable: such a node should stay suspect until it has rejoined, across restarts too.
 `test_nodes_that_meet_two_abandoned_qcs_in_turn_do_not_extend_them` is expected to fail.
 
+**Open, too.** At n = 3f + 3 a suspect only polls. If the rest of L starts later, it can fetch the snapshot, form a quorum and vote between two polls, and
+then answers that it holds the chain. The same model saw that in 3 of 9 live runs. A node should not count as a holder of rounds that its replaced
+log skipped. The schedules exempt this order, and it has no test yet.
+
 ## What remains undetectable
 
 Take n = 3f + 3, and let all of S be down or cut off when the others meet. In a second execution nobody was rolled back: S and the
