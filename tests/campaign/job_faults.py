@@ -39,7 +39,7 @@ def execute_faulty_job(fault, job, context):
         fault.marker.touch()
         resource.setrlimit(resource.RLIMIT_FSIZE, (_MAX_FILE_BYTES, _MAX_FILE_BYTES))
     elif fault.name == "killed-advisor":
-        _kill_advisor_in_call(fault)
+        _kill_advisor_in_call(fault, job.spec.advisor.is_isolated)
     result = execute_job(job, context)
     # Its files are written by now, but the runner has no result.
     if fault.name == "killed-worker" and _claim_marker(fault):
@@ -47,12 +47,13 @@ def execute_faulty_job(fault, job, context):
     return result
 
 
-def _kill_advisor_in_call(fault):
+def _kill_advisor_in_call(fault, can_fork):
     from gact.advisors.hosting.blocking import BlockingCaller
 
     generator, worker_id, indexes = random.Random(fault.seed), os.getpid(), count()
     call_index, compute_answer = generator.randrange(_MAX_CALL_INDEX), BlockingCaller.compute_answer
-    is_in_fork = fault.job_kind == "trials" or (fault.job_kind == "advised" and fault.seed % 2)
+    has_forks = fault.job_kind == "advised" and can_fork
+    is_in_fork = fault.job_kind == "trials" or (has_forks and fault.seed % 2)
 
     def kill_and_answer(caller, observation):
         is_due = (os.getpid() != worker_id) == bool(is_in_fork) and next(indexes) == call_index

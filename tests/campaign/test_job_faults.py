@@ -45,6 +45,8 @@ if __name__ == "__main__":
 import gact
 
 class Model(gact.Advisor):
+    version = "1"  # a resumption needs it if the advisor has a network
+
     def advise(self, observation):
         return advise(observation)
 
