@@ -139,3 +139,6 @@ history, so it now requires that no QC extends that history.
 
 In those runs the abandoned history was meant to lose views by dropped proposals, but nodes fetched them. So the rounds exposed the conflict
 more often than intended. The schedules now drop votes, and 120 of them have passed.
+
+A model that reviewed these schedules found the relaxed assertion as strict for reads, which need a new QC. It listed what they do not show: they accept a halt in which no node
+has stopped, exempt each disturbed order at n = 6 and 9, use one set of writers, start every node before `recover`, issue no get, and choose a history by knowing the answer.

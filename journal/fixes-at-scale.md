@@ -16,7 +16,7 @@ Each needs hundreds of experiments, so they run together on one machine with 32 
 | Commit | Schedules | Result |
 |---|---|---|
 | b4e1eea5 | 5,000 of `tests/support/conflict_schedules.py` | Two lost the put, which a few hundred on a small machine had not shown. |
-| 449a9afd | 20,000 of them | None failed. One of the two had needed a changed oracle. |
+| 449a9afd | 20,000 of them | None failed, after a fix and one relaxed assertion, which a second model checked. |
 | 3d6d2d9b | 5,000 of them | None failed. |
 | b4e1eea5 | 5,000 of `gact explore --seed 9601` for each protocol | No violation |
 
